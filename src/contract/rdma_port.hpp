@@ -39,7 +39,8 @@ struct RdmaPort {
 
   uint32_t command_bytes;  // raised by the host, and emptied by the worker at every pause
   Watch watch;             // set by the host at the end of every activation
-  uint64_t has_unsealed;  // set by the host to take back all Sealed, and cleared by the worker at every pause
+  uint32_t blanks_known;   // the host's own: a bit for each NIC of which it remembers sealed memory
+  uint32_t has_unsealed;  // set by the host to take back all Sealed, and cleared by the worker at every pause
   uint8_t commands[block::kRdma.bytes - 48];
 };
 

@@ -5,7 +5,7 @@
 #include "base/prefetch.hpp"
 #include "fabric/plain_switch.hpp"
 #include "fabric/wire_form.hpp"
-#include "rdma/brief.hpp"
+#include "rdma/cables.hpp"
 
 namespace slowlight {
 namespace {
@@ -58,10 +58,12 @@ class GroupRun {
   }
 
   void run_hosts() {
-    thread_.deliveries.reserve(thread_.agenda.arrival_count());  // activations point into it
+    if (const size_t room = thread_.agenda.arrival_count(); thread_.deliveries.size() < room)
+      thread_.deliveries.resize(room + room / 2);
     for (std::span<const uint32_t> rest = thread_.agenda.active(); !rest.empty();) {
       const std::span<const uint32_t> slots = rest.first(std::min(rest.size(), kHostBatchMax));
       rest = rest.subspan(slots.size());
+      next_delivery_ = thread_.deliveries.data();
       for (const uint32_t slot : slots) {
         for (const auto& link : partition_.links_of(host_of_element(elements_[slot])))
           prefetch_bytes(link.get(), 2 * kCacheLineBytes);
@@ -108,12 +110,12 @@ class GroupRun {
   void prepare(uint32_t slot) {
     const HostId host = host_of_element(elements_[slot]);
     const auto links = partition_.links_of(host);
-    const size_t first = thread_.deliveries.size();
+    supervisor::Delivery* const first = next_delivery_;
     const auto arrive = [&](Packet & packet) __attribute__((always_inline)) {
       HostLink& link = *links[packet.to.input()];
       if (packet.has(Packet::kPause)) [[unlikely]] {
-        thread_.deliveries.push_back(
-            {.time = packet.time, .tos = packet.tos, .nic = static_cast<uint8_t>(packet.to.input())});
+        *next_delivery_++ = {
+            .time = packet.time, .tos = packet.tos, .nic = static_cast<uint8_t>(packet.to.input())};
         link.count_pause(packet);
         workspace_.note_end(packet.time);
       } else if (link.receive(packet, workspace_)) {
@@ -128,8 +130,7 @@ class GroupRun {
     } else {
       for (Packet* packet : sorted_arrivals(slot)) arrive(*packet);
     }
-    thread_.activations.push_back(
-        {.host = host, .horizon = horizon_, .arrivals = std::span(thread_.deliveries).subspan(first)});
+    thread_.activations.push_back({.host = host, .horizon = horizon_, .arrivals = {first, next_delivery_}});
   }
 
   void deliver(Packet& packet, HostLink& link) {
@@ -139,6 +140,7 @@ class GroupRun {
       body = rewrite(packet, body);
     if (link.captures()) link.capture_arrival(packet, body.joined(packet.bytes), workspace_);
     thread_.delivered.push_back(&packet);
+    if (link.takes_brief()) rdma::prefetch_head(body, packet.bytes);
     list(packet, body, 0);
   }
 
@@ -151,7 +153,7 @@ class GroupRun {
   // Field by field: a temporary would be built on the stack and read back before its stores have landed.
   [[gnu::always_inline, gnu::flatten]] void list(const Packet& packet, supervisor::Body body,
                                                  uint64_t brief) {
-    supervisor::Delivery& delivery = thread_.deliveries.emplace_back();
+    supervisor::Delivery& delivery = *next_delivery_++;
     delivery.time = packet.time;
     delivery.body.head = body.head;
     delivery.body.tail = body.tail;
@@ -191,7 +193,6 @@ class GroupRun {
     for (Packet* packet : thread_.delivered) partition_.bodies.forget(*packet, workspace_);
     partition_.bodies.end_deliveries(thread_.number);
     thread_.delivered.clear();
-    thread_.deliveries.clear();
     thread_.spelled.clear();
     rewritten_count_ = 0;
   }
@@ -241,8 +242,10 @@ class GroupRun {
         nic = sent.nic;
         flow = draws::flow(source, sent.destination, sent.protocol, sent.source_port, sent.destination_port);
       }
-      if ((sent.brief != 0 || (owns_all && !sent.is_timed)) && link.is_plain(id)) {
-        describe(link.reserve(id, sent.destination, sent.end, workspace_.outbox), source, sent, flow);
+      if ((sent.brief != 0 || (owns_all && !sent.is_timed)) && link.is_plain(id, sent.is_rdma)) {
+        Packet& packet = link.reserve(id, sent.destination, sent.end, workspace_.outbox);
+        describe(packet, source, sent, flow);
+        if (link.may_trim_udp(sent.tos)) packet.flags |= Packet::kTrimmable;
       } else {
         send(source, link, sent, flow);
       }
@@ -273,7 +276,8 @@ class GroupRun {
   VirtualTime horizon_;
   ThreadState& thread_;
   Workspace& workspace_;
-  size_t rewritten_count_ = 0;  // of ThreadState::rewritten, which keeps its memory
+  supervisor::Delivery* next_delivery_ = nullptr;  // in ThreadState::deliveries
+  size_t rewritten_count_ = 0;                     // of ThreadState::rewritten, which keeps its memory
 };
 
 Parcel& parcel_for(ThreadState& thread, PartitionId peer) {

@@ -35,6 +35,8 @@ HostLink::HostLink(Network& network, NicId nic)
       telemetry_ || tags_ || shows_head_ || returned_bytes_ != 0 || !experiment.measure.pcap_ports.empty();
   faulty_ = network.faults.touches(network.topology.uplink(nic).reverse) || network.topology.islands() > 1;
   captured_ = std::ranges::binary_search(experiment.measure.pcap_hosts, host);
+  is_plain_for_udp_ = !extends_ && !captured_ && !traced_ && !traces_by_destination_;
+  is_plain_ = is_plain_for_udp_ && !trims_;
   takes_brief_ =
       experiment.host.rdma && !captured_ && std::ranges::count(experiment.trace.arrivals, host) == 0;
 }
@@ -57,9 +59,7 @@ bool HostLink::reads_beyond(ByteView head) const {
 }
 
 void HostLink::inspect(Packet& packet, ByteView body, VirtualTime start, Workspace& workspace) {
-  if (trims_ && (packet.tos & (kTosMayTrim | kTosTrimmed)) == kTosMayTrim && udp_header(body) != nullptr) {
-    packet.flags |= Packet::kTrimmable;
-  }
+  if (may_trim_udp(packet.tos) && udp_header(body) != nullptr) packet.flags |= Packet::kTrimmable;
   if (captured_)
     capture(network_, workspace, packet, body, {.time = start, .port = network_.topology.link_of(nic_)});
   if (extends_ || packet.has(Packet::kTimed)) extend(packet, body, start, workspace);

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "contract/telemetry.hpp"
 #include "fabric/link_ends.hpp"
 #include "fabric/network.hpp"
 #include "fabric/workspace.hpp"
@@ -26,8 +27,11 @@ class HostLink {
   void send(Packet& packet, VirtualTime start, VirtualTime end, Workspace& workspace);
 
   // For a packet that needs no inspect(), and is not traced: see Transmitter::reserve().
-  bool is_plain(uint64_t id) const {
-    return !reads_body() && !traced_ && !traces_by_destination_ && !is_sampled(id);
+  bool is_plain(uint64_t id, bool is_udp) const {
+    return (is_udp ? is_plain_for_udp_ : is_plain_) && !is_sampled(id);
+  }
+  bool may_trim_udp(uint8_t tos) const {
+    return trims_ && (tos & (contract::kTosMayTrim | contract::kTosTrimmed)) == contract::kTosMayTrim;
   }
   [[gnu::always_inline]] Packet& reserve(uint64_t id, NicId destination, VirtualTime end, Outbox& outbox) {
     return transmitter_.reserve(id, destination, end, network_.layout.places(), outbox);
@@ -83,6 +87,7 @@ class HostLink {
   bool faulty_ = false;                     // or in one of several planes
   bool captured_ = false;
   bool takes_brief_ = false;
+  bool is_plain_ = false, is_plain_for_udp_ = false;
   uint8_t paused_ = 0;  // the priorities that the switch holds
   uint64_t arrivals_;   // handed to the host, counted from host.first_seq
   NodeCounts counts_;

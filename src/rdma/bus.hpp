@@ -2,10 +2,26 @@
 #pragma once
 
 #include "contract/counts.hpp"
+#include "contract/headers.hpp"
 #include "rdma/backlog.hpp"
 #include "rdma/cables.hpp"
 
 namespace slowlight::rdma {
+
+// A packet that is ready to leave.
+struct Outgoing {
+  Frames::Handle frame = 0;
+  NicId destination = 0;
+  uint16_t bytes = 0, source_port = 0, destination_port = 0;
+  uint8_t protocol = contract::kProtocolUdp, tos = 0, ttl = contract::kDefaultTtl;
+  uint8_t nic = 0;
+  bool is_stamped = false;  // with the time that it leaves: a reply in its first word, a socket's in an event
+  bool is_timed = false;    // see NIC_TIMED
+  bool is_rdma = true;      // and not a socket's
+  uint64_t brief = 0;       // if not 0, `frame` is Brief::messages_done
+
+  void serialize(auto& archive) { archive(as_bytes(*this)); }
+};
 
 // Hears of what a host's NICs do towards the rest of the run, beside sending.
 class Observer {

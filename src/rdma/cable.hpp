@@ -56,6 +56,7 @@ struct Departure {
   uint8_t ttl;
   uint8_t nic = 0;        // the index of the one that sends it
   bool is_timed = false;  // see NIC_TIMED
+  bool is_rdma = false;   // an RDMA NIC has made it, so it is a whole UDP datagram
   uint64_t brief = 0;     // if not 0 it has no body
 };
 

@@ -18,10 +18,9 @@ struct Addressee {
 };
 
 // The headers of a long packet fit one cache line, but a reply may have many words.
-inline void prefetch_head(const Arrival& arrival) {
-  if (arrival.body.head == nullptr) return;
-  prefetch_line(arrival.body.head);
-  prefetch_line(arrival.body.head + (arrival.bytes <= kHeadBytes ? kCacheLineBytes : 0));
+inline void prefetch_head(Body body, uint32_t bytes) {
+  prefetch_line(body.head);
+  prefetch_line(body.head + (bytes <= kHeadBytes ? kCacheLineBytes : 0));
 }
 
 // A place among one NIC's arrivals. They end with one that never comes.

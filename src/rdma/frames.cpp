@@ -64,7 +64,8 @@ Frames::Handle Frames::take() {
 Frames::Handle Frames::finish(Handle handle, uint32_t header_bytes, SharedBytes rest,
                               uint32_t packet_bytes) const {
   const uint32_t written = rest ? std::min(packet_bytes, kHeadBytes) : header_bytes;
-  if (written > kCacheLineBytes) handle |= kLongHead;
+  if (written > kCacheLineBytes) handle |= kSecondLine;
+  if (written > 2 * kCacheLineBytes) handle |= kThirdLine;
   if (!rest) return packet_bytes > kHeadBytes ? handle | kZeroTail : handle;
   std::copy_n(rest.get(), written - header_bytes, head(handle) + header_bytes);
   if (packet_bytes <= kHeadBytes) return handle;
@@ -74,10 +75,9 @@ Frames::Handle Frames::finish(Handle handle, uint32_t header_bytes, SharedBytes 
 
 void Frames::release(Handle handle) {
   if (handle & kOwnTail) tail(handle).owner = {};
-  if (handle & kLongHead) {  // in two parts, which GCC does not make a slow string instruction of
-    std::memset(head(handle) + kCacheLineBytes, 0, kCacheLineBytes);
+  if (handle & kSecondLine) std::memset(head(handle) + kCacheLineBytes, 0, kCacheLineBytes);
+  if (handle & kThirdLine)
     std::memset(head(handle) + 2 * kCacheLineBytes, 0, kHeadBytes - 2 * kCacheLineBytes);
-  }
   Shard& shard = own_shard();
   shard.spare.push_back(handle % kFramesMax);
   if (shard.spare.size() >= kSpareMax) restock(shard.spare);

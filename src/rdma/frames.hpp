@@ -54,8 +54,8 @@ class Frames {
  private:
   static constexpr uint32_t kFramesMax = 1 << 26, kChunkFrames = 32768, kBatch = 256, kSpareMax = 32 * kBatch;
 
-  // One more bit of a handle: its head was written past the first line. A free frame has only zeros there.
-  static constexpr Handle kLongHead = 1 << 28;
+  // More bits of a handle: these lines of its head were written. A free frame has only zeros there.
+  static constexpr Handle kSecondLine = 1 << 28, kThirdLine = 1 << 27;
 
   struct alignas(64) Frame {
     char head[kHeadBytes];

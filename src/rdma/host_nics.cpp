@@ -1,13 +1,21 @@
 #include "rdma/host_nics.hpp"
 
+#include "rdma/nic.hpp"
+
 namespace slowlight::rdma {
 
 HostNics::HostNics(Common& common, Observer& observer, HostId host, std::span<const Rate> rates,
                    bool takes_shortcuts, uint32_t first_sequence)
-    : host_(host), bus_{common, observer, takes_shortcuts, Cause::kInOrder, first_sequence} {
+    : host_(host),
+      count_(rates.size()),
+      bus_{common, observer, takes_shortcuts, Cause::kInOrder, first_sequence} {
   nics_.reserve(rates.size());
   for (const Rate rate : rates) nics_.emplace_back(bus_, nic_of(host, nics_.size()), rate);
 }
+
+HostNics::~HostNics() = default;
+
+Rate HostNics::rate(uint32_t nic) const { return nics_[nic].rate(); }
 
 VirtualTime HostNics::due_for_listed(VirtualTime host_wake) const {
   return earliest(host_wake, bus_.events.first_waking(),
@@ -132,6 +140,7 @@ VirtualTime HostNics::last_activity() const {
 bool HostNics::take_packet(VirtualTime start, Outgoing packet, ByteView bytes) {
   if (!host_turn_.covers(start) || (!of_sockets_.empty() && start < of_sockets_.back().first)) return false;
   packet.frame = bus_.common.frames.copy(bytes);
+  packet.is_rdma = false;
   of_sockets_.push({start, packet});
   return true;
 }

@@ -4,20 +4,25 @@
 // host is next due, and the host until a delay after where the NICs have got. Neither passes the horizon, and
 // the host runs only if it is due.
 //
-// On the general path, all the NICs' work is done in the order of time. Four shortcuts give the same results
-// (journal/nics-run-apart.md): between two commands each NIC runs alone, usual packets are brief, zeros are
-// placed in runs, and a sleeping host is not woken to fetch sealed zeros.
+// On the general path, all the NICs' work is done in the order of time. Five shortcuts give the same results
+// (journal/nics-run-apart.md): between two commands each NIC runs alone, usual packets are brief, an idle
+// law's hooks are left out, zeros are placed in runs, and a sleeping host is not woken to fetch sealed zeros.
 #pragma once
 
-#include "rdma/nic.hpp"
+#include <functional>
+
+#include "rdma/bus.hpp"
 
 namespace slowlight::rdma {
+
+class Nic;
 
 class HostNics {
  public:
   // One NIC for each rate. The host's packets are numbered from `first_sequence` on.
   HostNics(Common& common, Observer& observer, HostId host, std::span<const Rate> rates, bool takes_shortcuts,
            uint32_t first_sequence = 0);
+  ~HostNics();
 
   // Runs the NICs as far as they can go, taking arrivals off the cables. `host_wake` is when the host is due
   // for other reasons than theirs. Returns the horizon to which the host must run before the next call, or
@@ -36,14 +41,14 @@ class HostNics {
   Queue<Pause>& pauses() { return bus_.pauses; }
 
   // False if they make no sense.
-  bool take_commands(ByteView list) { return bus_.commands.take(list, host_turn_, nics_.size()); }
+  bool take_commands(ByteView list) { return bus_.commands.take(list, host_turn_, count_); }
   void forget_seals() { bus_.commands.forget_seals(); }
 
   // A packet of its sockets, which it began to send at `start`. False if that lies outside its turn.
   bool take_packet(VirtualTime start, Outgoing packet, ByteView bytes);
 
-  uint32_t count() const { return nics_.size(); }
-  Rate rate(uint32_t nic) const { return nics_[nic].rate(); }
+  uint32_t count() const { return count_; }
+  Rate rate(uint32_t nic) const;
   uint64_t digest() const { return bus_.digest; }
   const contract::TransportCounts& counts(uint32_t nic) const { return bus_.counts[nic]; }
   uint64_t exhausted_pairs() const { return bus_.exhausted_pairs; }
@@ -73,6 +78,7 @@ class HostNics {
   VirtualTime in_order_at_ = kNever;  // a picosecond that has begun in order ends so
   VirtualTime failed_at_ = kNever;    // of a NIC that ran apart
   HostId host_;
+  uint32_t count_;
   Bus bus_;
 };
 

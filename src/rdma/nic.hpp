@@ -11,25 +11,12 @@
 
 #include <functional>
 
+#include "base/addresses.hpp"
 #include "contract/telemetry.hpp"
 #include "rdma/bus.hpp"
 #include "rdma/pair_table.hpp"
 
 namespace slowlight::rdma {
-
-// A packet that is ready to leave.
-struct Outgoing {
-  Frames::Handle frame = 0;
-  NicId destination = 0;
-  uint16_t bytes = 0, source_port = 0, destination_port = 0;
-  uint8_t protocol = contract::kProtocolUdp, tos = 0, ttl = contract::kDefaultTtl;
-  uint8_t nic = 0;
-  bool is_stamped = false;  // with the time that it leaves: a reply in its first word, a socket's in an event
-  bool is_timed = false;    // see NIC_TIMED
-  uint64_t brief = 0;       // if not 0, `frame` is Brief::messages_done
-
-  void serialize(auto& archive) { archive(as_bytes(*this)); }
-};
 
 class alignas(64) Nic final : public Services {
  public:
@@ -145,6 +132,7 @@ class alignas(64) Nic final : public Services {
     ++counts_.out_of_sequence;
   }
   void prefetch(int step, Stream& stream);
+  static void prefetch_steady(const Stream& stream) { prefetch_bytes(&stream.send_at, 3 * kCacheLineBytes); }
   void prefetch_own();
   void prefetch_device();
   void serialize_all_but_pairs(auto& archive);
@@ -239,7 +227,7 @@ class alignas(64) Nic final : public Services {
   void acknowledge_quietly(const Pair& pair, const Arrival& arrival);
   bool end_wait_steadily();
   bool serve_steadily(Lane& lane, VirtualTime start, nic_device& device);
-  bool work_steadily(Lane& lane, VirtualTime end, nic_device& device);
+  bool work_steadily(Lane& lane, uint32_t lane_bit, VirtualTime end, nic_device& device);
   [[gnu::noinline]] NextArrival run_steadily(NextArrival next, VirtualTime until, VirtualTime& last_early);
 
   // nic_pairs.cpp
@@ -264,8 +252,8 @@ class alignas(64) Nic final : public Services {
   [[gnu::noinline]] void admit(Stream& stream);
   [[gnu::noinline]] void fetch(Stream& stream);
   void note_loaded(Stream& stream);
-  Outgoing build(Envelope envelope, const Header& header, SharedBytes payload);
-  Outgoing build_frame(Envelope envelope, const Header& header, SharedBytes payload);
+  Outgoing build(NicId to, Envelope envelope, const Header& header, SharedBytes payload);
+  Outgoing build_frame(NicId to, Envelope envelope, const Header& header, SharedBytes payload);
   uint8_t tos_for(const Pair& pair, const nic_packet& packet) const;
   Envelope envelope_for(const Pair& pair, const nic_packet& packet) const;
   Envelope data_envelope(const Pair& pair, const nic_packet& packet) const;
@@ -289,7 +277,14 @@ class alignas(64) Nic final : public Services {
 
   // nic_receiving.cpp
   [[gnu::noinline]] void receive_any(const Arrival& arrival);
-  void add_to_digest(const Arrival& arrival, uint64_t content);
+  static uint64_t shape_of(const Arrival& arrival) {
+    return (uint64_t{arrival.nic} << 32 | uint32_t{arrival.bytes} << 16 | arrival.ttl << 8 | arrival.tos) *
+           kGoldenRatio;
+  }
+  void add_to_digest(const Arrival& arrival, uint64_t content) {
+    add_to_digest(arrival, content, shape_of(arrival));
+  }
+  void add_to_digest(const Arrival& arrival, uint64_t content, uint64_t shape);
   std::optional<DropReason> take(const Arrival& arrival);
   [[gnu::noinline]] Pair* sender_of_returned(const Incoming& packet);
   void show(Stream& stream, uint16_t kind, int64_t number);
@@ -342,6 +337,7 @@ class alignas(64) Nic final : public Services {
   const Arrival* usual_ = nullptr;     // or the next middle packet of a write, which will be stored
   bool may_send_ = false;
   uint8_t steady_lane_ = 0;
+  const uint32_t address_ = nic_address(id_);
   uint32_t recent_key_ = 0;  // it is registered, unless it is 0
   Timer lone_timer_;         // one that is not in the heap, which spares a paced flow that
   VirtualTime first_in_heap_ = kNever;

@@ -52,7 +52,7 @@ void Nic::arm(Stream& stream, Deadline deadline, VirtualTime time) {
   } else {
     push_timer({time, stream.id, deadline});
   }
-  if (stream.pair.lane == kInnerLane) bus_.inner.expect(time);
+  if (!stream.is_steady() && stream.pair.lane == kInnerLane) bus_.inner.expect(time);
 }
 
 void Nic::push_timer(Timer timer) {
@@ -185,6 +185,7 @@ void Nic::put_on_cable(const Outgoing& packet) {
   sent.ttl = packet.ttl;
   sent.nic = index_of(id_);
   sent.is_timed = packet.is_timed;
+  sent.is_rdma = packet.is_rdma;
   sent.brief = packet.brief;
 }
 

@@ -1,6 +1,7 @@
 #include <bit>
 
 #include "rdma/host_nics.hpp"
+#include "rdma/nic.hpp"
 
 namespace slowlight::rdma {
 namespace {
@@ -34,12 +35,15 @@ void Nic::prefetch(int step) {
     prefetch_line(&lane);
   } else if (step == kLists) {
     if (first_in_heap_ == next_) prefetch_line(timers_.data());
-    prefetch_line(streams_.data());
+    prefetch_bytes(streams_.data(), std::min<size_t>(lane.line.size() + 1, 32) * sizeof(void*));
     prefetch_line(lane.line.begin());
     prefetch_device();
   } else if (!lane.line.empty() || first_timer_ == next_) {
     const uint32_t id = lane.line.empty() ? first_timer().stream : lane.line.front();
     if (id != kSockets && streams_[id]) prefetch(step, *streams_[id]);
+    for (size_t turn = 1; step == kPairs && turn < std::min<size_t>(lane.line.size(), 4); ++turn) {
+      if (lane.line[turn] != kSockets) prefetch(step, *streams_[lane.line[turn]]);
+    }
   }
 }
 
@@ -75,7 +79,7 @@ void Nic::prefetch_line_ahead(Lane& lane) {
 
 void Nic::prefetch(int step, Stream& stream) {
   if (step == kPairs) {
-    if (transport_.format().may_be_steady) return prefetch_bytes(&stream.send_at, 3 * kCacheLineBytes);
+    if (transport_.format().may_be_steady) return prefetch_steady(stream);
     // A pair's fields lie just before its requests.
     return prefetch_bytes(reinterpret_cast<char*>(&stream) - sizeof(PairFields), 6 * kCacheLineBytes);
   }

@@ -23,23 +23,25 @@ const contract::UdpHeader& udp_of(const Arrival& arrival) {
   return *reinterpret_cast<const contract::UdpHeader*>(&ip_of(arrival) + 1);
 }
 
+uint64_t hash_of_headers(const Arrival& arrival, uint32_t bytes) {
+  constexpr uint32_t kFrom = offsetof(contract::IpHeader, source);
+  return XXH3_64bits(arrival.body.head + kFrom, bytes - kFrom);
+}
+
 // A packet that could have been brief counts as if it were.
 uint64_t content_of(const Arrival& arrival, uint32_t header_bytes, const Header& header,
                     const Payload& payload) {
   const bool may_be_brief = udp_of(arrival).destination_port == kRocePort && payload.is_zeros();
   if (const uint64_t word = may_be_brief ? brief::of(header, udp_of(arrival).source_port) : 0) return word;
-  constexpr uint32_t kFrom = offsetof(contract::IpHeader, source);
-  return XXH3_64bits(arrival.body.head + kFrom, header_bytes - kFrom) + payload.hash();
+  return hash_of_headers(arrival, header_bytes) + payload.hash();
 }
 
 }  // namespace
 
 // Its time is in each term, so the sum tells the order too.
-void Nic::add_to_digest(const Arrival& arrival, uint64_t content) {
+void Nic::add_to_digest(const Arrival& arrival, uint64_t content, uint64_t shape) {
   const uint64_t sender = uint64_t{arrival.source.number} << 32 | arrival.sequence;
-  const uint64_t shape =
-      uint64_t{arrival.nic} << 32 | uint32_t{arrival.bytes} << 16 | arrival.ttl << 8 | arrival.tos;
-  bus_.digest += mix((mix(to_ps(arrival.time) * kGoldenRatio + sender) + shape * kGoldenRatio) ^ content);
+  bus_.digest += mix((mix(to_ps(arrival.time) * kGoldenRatio + sender) + shape) ^ content);
 }
 
 [[gnu::flatten]] void Nic::receive_any(const Arrival& arrival) {
@@ -63,6 +65,11 @@ std::optional<DropReason> Nic::take(const Arrival& arrival) {
     packet.header = brief::header_of(arrival.brief, arrival.bytes);
     packet.payload.bytes = header.payload_bytes;
     show_brief(arrival, header.payload_bytes);
+  } else if (bus_.takes_shortcuts && !is_trimmed && arrival.body.tail == zeros() &&
+             arrival.bytes > kHeadBytes && udp_of(arrival).destination_port == kExtendedPort &&
+             read_usual_headers(arrival.body.head, arrival.bytes, packet.header, device)) {
+    packet.payload.bytes = header.payload_bytes;
+    add_to_digest(arrival, hash_of_headers(arrival, kUsualHeaderBytes));
   } else {
     const uint32_t header_bytes =
         read_headers(arrival.body, arrival.bytes, is_trimmed, packet.header, device);

@@ -91,13 +91,13 @@ void Nic::note_loaded(Stream& stream) {
   touch(stream);
 }
 
-Outgoing Nic::build(Envelope envelope, const Header& header, SharedBytes payload) {
+Outgoing Nic::build(NicId to, Envelope envelope, const Header& header, SharedBytes payload) {
   const bool may_be_brief = bus_.takes_shortcuts && !envelope.is_extended && !payload;
   if (const uint64_t word = may_be_brief ? brief::of(header, envelope.source_port) : 0) {
     const uint32_t bytes =
         brief::is_ack(word) ? brief::kAckBytes : header.payload_bytes + brief::kDataOverheadBytes;
     return {.frame = brief::is_ack(word) ? header.messages_done : 0,
-            .destination = nic_of_address(envelope.destination),
+            .destination = to,
             .bytes = static_cast<uint16_t>(bytes),
             .source_port = envelope.source_port,
             .destination_port = kRocePort,
@@ -105,16 +105,16 @@ Outgoing Nic::build(Envelope envelope, const Header& header, SharedBytes payload
             .nic = static_cast<uint8_t>(index_of(id_)),
             .brief = word};
   }
-  return build_frame(envelope, header, std::move(payload));
+  return build_frame(to, envelope, header, std::move(payload));
 }
 
-Outgoing Nic::build_frame(Envelope envelope, const Header& header, SharedBytes payload) {
+Outgoing Nic::build_frame(NicId to, Envelope envelope, const Header& header, SharedBytes payload) {
   Frames& frames = bus_.common.frames;
   const Frames::Handle frame = frames.take();
-  envelope.source = nic_address(id_);
+  envelope.source = address_;
   const auto [header_bytes, bytes] = write_headers(envelope, header, frames.head(frame));
   return {.frame = frames.finish(frame, header_bytes, std::move(payload), bytes),
-          .destination = nic_of_address(envelope.destination),
+          .destination = to,
           .bytes = static_cast<uint16_t>(bytes),
           .source_port = envelope.source_port,
           .destination_port = envelope.is_extended ? kExtendedPort : kRocePort,
@@ -177,8 +177,8 @@ uint32_t Nic::send_data(Stream& stream, nic_packet& packet) {
       .address = message.remote_address + offset,
       .compare = message.compare,
       .operand = message.operand};
-  const Outgoing built =
-      build(data_envelope(pair, packet), header, message.content.read(offset, header.payload_bytes));
+  const Outgoing built = build(pair.peer, data_envelope(pair, packet), header,
+                               message.content.read(offset, header.payload_bytes));
   start(pair.lane, built);
 
   // To ask for the rest of a read takes a packet that is new.
@@ -214,7 +214,8 @@ void Nic::send_datagram(Stream& stream) {
   const Envelope envelope{.destination = message.peer_address,
                           .source_port = port_for(pair.first_path),
                           .tos = untrimmable(message.tos)};
-  start(pair.lane, build(envelope, header, message.content.read(0, message.length)));
+  start(pair.lane, build(nic_of_address(message.peer_address), envelope, header,
+                         message.content.read(0, message.length)));
   note_acked(stream, stream.sent = message.end);
 }
 
@@ -261,7 +262,7 @@ void Nic::queue_reply(const Pair& pair, const nic_packet& packet, const Header& 
   if (packet.priority != contract::tos_priority(envelope.tos))
     envelope.tos = packet.priority << 5 | (envelope.tos & contract::kEcnMask);
   const uint32_t lane = reply_lane(pair, packet);
-  Outgoing& reply = lanes_[lane].replies.push(build(envelope, header, {}));
+  Outgoing& reply = lanes_[lane].replies.push(build(pair.peer, envelope, header, {}));
   reply.is_stamped = packet.flags & NIC_STAMPED;
   if (reply.is_timed)
     add_wait(bus_.common.frames.head(reply.frame), reply.bytes, now_, kTimeZero);  // serve() does the rest

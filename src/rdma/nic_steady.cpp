@@ -52,6 +52,7 @@ bool Nic::begin_steady(Stream& stream) {
                                .tos = tos_for(pair, {.flags = NIC_ECN_CAPABLE}),
                                .ttl = contract::kDefaultTtl,
                                .nic = static_cast<uint8_t>(index_of(id_)),
+                               .is_rdma = true,
                                .brief = brief::word(brief::kWrite, pair.settings.peer_pair,
                                                     pair.settings.send_psn, pair.first_path + path)},
                    .ack_every = static_cast<uint16_t>(ack_every),
@@ -150,8 +151,10 @@ struct Nic::Inflow {
   Pair* pair = nullptr;
   uint64_t word = 0;   // of the next, if that wants no acknowledgement
   uint64_t label = 0;  // see label_of()
+  uint64_t shape = 0;
   VirtualTime until;
-  uint32_t taken = 0, room = 0;
+  uint32_t run = 0, bytes = 0;  // of its pair
+  uint32_t room = 0, left = 0;  // for so many packets, at first and now
 
   static uint64_t label_of(const Arrival& arrival) {
     return arrival.source.number | uint64_t{arrival.bytes} << 32 | uint64_t{arrival.tos} << 48 |
@@ -159,7 +162,7 @@ struct Nic::Inflow {
   }
   bool goes_on_with(const Arrival& arrival) const {
     return (arrival.brief & ~uint64_t{brief::kWriteWantingAck}) == word && label_of(arrival) == label &&
-           arrival.time < until && taken < room;
+           arrival.time < until && left != 0;
   }
 };
 
@@ -179,17 +182,20 @@ inline bool Nic::begin_inflow(Inflow& inflow, const Arrival& arrival, VirtualTim
   inflow = {pair,
             arrival.brief & ~uint64_t{brief::kWriteWantingAck},
             Inflow::label_of(arrival),
+            shape_of(arrival),
             until,
-            0,
-            (rest.bytes - 1) / pair->payload_bytes};
+            pair->zeros_run,
+            pair->payload_bytes};
+  inflow.left = inflow.room =
+      std::min((rest.bytes - 1) / pair->payload_bytes, (1 << 24) - brief::psn(arrival.brief));
   return true;
 }
 
 inline void Nic::end_inflow(Inflow& inflow) {
-  inflow.room = 0;
-  if (inflow.taken == 0) return;
+  const uint32_t packets = std::exchange(inflow.room, 0) - std::exchange(inflow.left, 0);
+  if (packets == 0) return;
   Pair& pair = *inflow.pair;
-  const uint32_t packets = std::exchange(inflow.taken, 0), bytes = packets * pair.payload_bytes;
+  const uint32_t bytes = packets * inflow.bytes;
   pair.requests.delivered += packets;
   pair.arrived += bytes;
   bus_.backlog.lengthen(pair.zeros_run, bytes);
@@ -198,10 +204,10 @@ inline void Nic::end_inflow(Inflow& inflow) {
 }
 
 inline void Nic::take_quietly(Inflow& inflow, const Arrival& arrival) {
-  add_to_digest(arrival, arrival.brief);
-  bus_.backlog.note_growth(arrival.time + bus_delay_, inflow.pair->zeros_run, inflow.pair->payload_bytes);
-  inflow.word = brief::later(inflow.word, 1);
-  ++inflow.taken;
+  add_to_digest(arrival, arrival.brief, inflow.shape);
+  bus_.backlog.note_growth(arrival.time + bus_delay_, inflow.run, inflow.bytes);
+  inflow.word += 1 << brief::kPsnShift;
+  --inflow.left;
 }
 
 // As law_acknowledge_in_order().
@@ -252,7 +258,8 @@ inline bool Nic::serve_steadily(Lane& lane, VirtualTime start, nic_device& devic
     send_steadily(stream, device);
     const bool is_alone = lane.line.begin() + 1 == lane.line.end();
     if (is_alone && stream.send_at == now_) return true;
-    if (!is_alone) prefetch_line_ahead(lane);
+    if (constexpr size_t kAhead = 4; lane.line.size() > kAhead && lane.line[kAhead] != kSockets)
+      prefetch_steady(*streams_[lane.line[kAhead]]);
     lane.line.drop();
     stream.is_in_line = false;
     await_turn(stream);
@@ -270,6 +277,7 @@ inline bool Nic::serve_steadily(Lane& lane, VirtualTime start, nic_device& devic
   }
   Lane& lane = lanes_[steady_lane_];
   nic_device& device = transport_.device();
+  const uint32_t lane_bit = 1 << steady_lane_ & ~paused_;
   const bool may_be_early = transport_.built_in() != nullptr;
   const VirtualTime limit = earliest(until, device_timer_at_);
   Inflow inflow;
@@ -284,7 +292,7 @@ inline bool Nic::serve_steadily(Lane& lane, VirtualTime start, nic_device& devic
       last_early = arrival.time;
       continue;
     }
-    if (!work_steadily(lane, earliest(arrival.time, limit), device) || arrival.time >= limit) break;
+    if (!work_steadily(lane, lane_bit, earliest(arrival.time, limit), device) || arrival.time >= limit) break;
     if (is_quiet) {
       if (wants_ack && inflow.pair->lane != steady_lane_) {
         steady_lane_ = inflow.pair->lane;
@@ -304,9 +312,9 @@ inline bool Nic::serve_steadily(Lane& lane, VirtualTime start, nic_device& devic
 }
 
 // All the NIC's own work before `end`. False if it has stopped short.
-inline bool Nic::work_steadily(Lane& lane, VirtualTime end, nic_device& device) {
+inline bool Nic::work_steadily(Lane& lane, uint32_t lane_bit, VirtualTime end, nic_device& device) {
   for (;;) {
-    const VirtualTime start = next_start();
+    const VirtualTime start = occupied_ & lane_bit ? latest(now_, free_at_) : kNever;
     if (first_timer_ <= start) {
       if (first_timer_ >= end) return true;
       if (first_timer_ == first_in_heap_ || !end_wait_steadily()) return false;

@@ -18,7 +18,7 @@ namespace slowlight::rdma {
     if (next_ < end) {
       if (transport_.format().may_be_steady || !take_lone_turns(end)) step();
     } else if (arrival.time < until) {
-      prefetch_head(**++next);
+      ++next;
       bus_.cause = Cause::kArrival;
       receive(arrival);
     } else {
@@ -112,7 +112,7 @@ inline uint32_t Nic::send_usual(Stream& stream, nic_packet& packet) {
 }
 
 inline uint32_t Nic::send_usual_frame(const Pair& pair, const nic_packet& packet, const Header& header) {
-  const Outgoing built = build_frame(data_envelope(pair, packet), header, {});
+  const Outgoing built = build_frame(pair.peer, data_envelope(pair, packet), header, {});
   put_on_cable(built);
   return wire_bytes(built.bytes);
 }

@@ -16,6 +16,7 @@ using contract::UdpHeader;
 
 constexpr uint32_t kOuterBytes = sizeof(IpHeader) + sizeof(UdpHeader);
 constexpr uint32_t kBaseBytes = 12, kAtomicBytes = 28, kIcrcBytes = 4;
+constexpr uint32_t kMigrated = 1 << 22, kDefaultPartition = 0xffff, kBecn = 1 << 30;
 constexpr uint32_t kTimed = 1 << 29;  // in the base header's second word
 // They fit in what a packet with a payload never uses of kAtomicBytes.
 constexpr uint32_t kWaitsBytes = 4;
@@ -201,7 +202,6 @@ Written write_headers(const Envelope& envelope, const Header& header, char* to) 
                                                0};
     at += bytes;
   }
-  constexpr uint32_t kMigrated = 1 << 22, kDefaultPartition = 0xffff, kBecn = 1 << 30;
   put<uint32_t>(at, code << 24 | header.is_solicited << 23 | kMigrated | padding << 20 | kDefaultPartition);
   put<uint32_t>(at, (opcode.extras & kCnp ? kBecn : 0) | (envelope.waited ? kTimed : 0) |
                         envelope.words.size() << 24 | header.pair);
@@ -284,6 +284,26 @@ uint32_t read_headers(Body parts, uint32_t bytes, bool is_trimmed, Header& heade
   if (opcode.extras != 0) read_extras(opcode, at, header);
   header.payload_bytes = bytes - overhead;
   return header_bytes;
+}
+
+bool read_usual_headers(const char* head, uint32_t bytes, Header& header, nic_device& device) {
+  static_assert(kUsualHeaderBytes == kOuterBytes + kBaseBytes + sizeof(uint64_t));
+  constexpr uint32_t kCode = kOpcodes.codes[static_cast<int>(Operation::kWrite)][false][false][false];
+  const char* at = head + kOuterBytes;
+  const uint32_t lead = get<uint32_t>(at), pair = get<uint32_t>(at), psn = get<uint32_t>(at);
+  if (lead != (kCode << 24 | kMigrated | kDefaultPartition) || pair >> 24 != 1 || (psn >> 24 & 0x7f) != 0)
+    return false;
+  header.operation = Operation::kWrite;
+  header.is_first = header.is_last = false;
+  header.wants_ack = psn >> 31 != 0;
+  header.pair = pair & 0xff'ffff;
+  header.psn = psn & 0xff'ffff;
+  header.payload_bytes = bytes - kUsualHeaderBytes - kIcrcBytes;
+  device.hop_count = 0;
+  device.in.word_count = 1;
+  device.in.words[0] = get<uint64_t>(at);
+  device.in.waited = 0;
+  return true;
 }
 
 // The fields that switches may change count as ones, and so does InfiniBand's absent link header.

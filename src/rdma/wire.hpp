@@ -125,6 +125,10 @@ void add_wait(char* packet, uint32_t bytes, VirtualTime from, VirtualTime to);
 // trimmed packet only those and the base header are read.
 uint32_t read_headers(Body parts, uint32_t bytes, bool is_trimmed, Header& header, nic_device& device);
 
+// The same for the middle of an extended write that has one word and nothing more, and otherwise false.
+inline constexpr uint32_t kUsualHeaderBytes = 48;
+bool read_usual_headers(const char* head, uint32_t bytes, Header& header, nic_device& device);
+
 // Packets from another worker share one tail of zeros. `known_zeros` remembers it, to spare reading it again.
 Payload payload_of(const Frames& frames, Body parts, uint32_t header_bytes, uint32_t bytes,
                    ByteView& known_zeros);

@@ -8,9 +8,6 @@ void RdmaRunner::run(std::span<Activation> batch, std::span<const std::unique_pt
   unfinished_.clear();
   for (const Activation& activation : batch)
     unfinished_.emplace_back(hosts[activation.host].get())->prefetch_for_nics();
-  for (const Activation& activation : batch) {
-    for (const Delivery& packet : activation.arrivals) rdma::prefetch_head(packet);
-  }
   for (const Host* host : unfinished_) host->rdma()->prefetch();
 
   // Each host's NICs are one step of prefetching behind the last one's, so that the misses overlap with work.

@@ -23,7 +23,11 @@ class SealedZeros {
   bool contains(uint64_t begin, uint64_t end) const { return around(begin, end) != nullptr; }
 
   // The worker is to believe none of what it was told. See contract::rdma::Sealed.
-  static void take_back_hints() { contract::rdma::RdmaPort::of(link::port()).has_unsealed = 1; }
+  static void take_back_hints() {
+    contract::rdma::RdmaPort& port = contract::rdma::RdmaPort::of(link::port());
+    port.has_unsealed = 1;
+    port.blanks_known = 0;
+  }
 
   // Of whole pages of private, anonymous memory that can be read and written. Does nothing if there are too
   // many.

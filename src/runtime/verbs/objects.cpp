@@ -113,12 +113,14 @@ Object::Object(ObjectKind kind, Context& context)
   }
   ++all.count;
   all.table.insert(arena(), *this);
+  all.recent(device, kind) = {this, number};
   context.objects.push_back(*this);
 }
 
 Object::~Object() {
   --objects().count;
   objects().table.remove(*this);
+  if (Objects::Recent& recent = objects().recent(device, kind); recent.object == this) recent = {};
 }
 
 void Object::raise_alarm(uint32_t type) {
@@ -131,10 +133,13 @@ uint32_t Object::settle_alarms() {
   return alarms_raised;
 }
 
-Object* Objects::find(uint8_t device, ObjectKind kind, uint32_t number) const {
+Object* Objects::find(uint8_t device, ObjectKind kind, uint32_t number) {
+  Recent& last = recent(device, kind);
+  if (last.number == number) return last.object;
   Object* object = table.chain(Object::hash_of(device, kind, number));
-  while (object && (object->number != number || object->kind != kind || object->context.device != device))
+  while (object && (object->number != number || object->kind != kind || object->device != device))
     object = object->chained;
+  if (object) last = {object, number};
   return object;
 }
 

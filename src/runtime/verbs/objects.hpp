@@ -108,7 +108,7 @@ struct Object : ListNode<> {
   static uint32_t hash_of(uint8_t device, ObjectKind kind, uint32_t number) {
     return (number << 8 | device << 4 | static_cast<uint8_t>(kind)) * 0x9e37'79b9'7f4a'7c15 >> 40;
   }
-  uint32_t hash() const { return hash_of(context.device, kind, number); }
+  uint32_t hash() const { return hash_of(device, kind, number); }
 
   // Tells the NIC to use it no more. True if accesses to memory may still be on their way.
   virtual bool revoke() { return false; }
@@ -125,6 +125,7 @@ struct Object : ListNode<> {
   uint32_t alarms_raised = 0;
   bool is_going = false;  // a thread waits to destroy it
   const ObjectKind kind;
+  const uint8_t device = context.device;
 };
 
 template <ObjectKind kOwnKind>
@@ -171,11 +172,18 @@ constexpr uint8_t tos_of(uint8_t traffic_class, uint8_t level) {
 
 // Of all the host's devices.
 struct Objects {
-  Object* find(uint8_t device, ObjectKind kind, uint32_t number) const;
+  Object* find(uint8_t device, ObjectKind kind, uint32_t number);
   template <class T>
-  T* find(uint8_t device, uint32_t number) const {
+  T* find(uint8_t device, uint32_t number) {
     return static_cast<T*>(find(device, T::kKind, number));
   }
+
+  // The last that was made or found, by device and kind. The table lies in no cache when a host wakes.
+  struct Recent {
+    Object* object;
+    uint32_t number;
+  };
+  Recent& recent(uint8_t device, ObjectKind kind) { return recents[device][static_cast<size_t>(kind)]; }
 
   ChainTable<Object> table;
   List<Context> contexts;
@@ -185,6 +193,7 @@ struct Objects {
   uint32_t count = 0;
   uint32_t epochs = 0;  // of pairs, so that no event of an earlier pair with the same number counts
   int last_numbers[static_cast<size_t>(ObjectKind::kCount)] = {};
+  Recent recents[kHostNicsMax][static_cast<size_t>(ObjectKind::kCount)] = {};
 };
 
 Objects& objects();

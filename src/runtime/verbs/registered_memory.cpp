@@ -186,13 +186,18 @@ void seal_if_untouched(uint64_t begin, uint64_t end) {
   if (is_zeros) current.space->zeros.seal(begin, end);
 }
 
-void tell_if_sealed(const Registration& memory, const rdma::Piece& from, const rdma::Record& pattern) {
+// The sealed part of the memory that holds all of the piece, or an empty one.
+Pin sealed_around(const Registration& memory, const rdma::Piece& piece) {
   const Pin& pin = *memory.pins.begin();
-  if (pin.file || pin.bytes != memory.length) return;
-  const uint64_t place = pin.place + (from.address - pin.address);
-  const Region* range = current.space->zeros.around(place, place + from.bytes);
-  if (!range) return;
-  const Pin part = pin.within(range->offset, range->end());
+  if (pin.file || pin.bytes != memory.length) return {};
+  const uint64_t place = pin.place + (piece.address - pin.address);
+  const Region* range = current.space->zeros.around(place, place + piece.bytes);
+  return range ? pin.within(range->offset, range->end()) : Pin{};
+}
+
+void tell_if_sealed(const Registration& memory, const rdma::Piece& from, const rdma::Record& pattern) {
+  const Pin part = sealed_around(memory, from);
+  if (part.bytes == 0) return;
   auto& told = command<rdma::Sealed>(pattern.nic, 0, pattern.time);
   told.address = part.address;
   told.length = part.bytes;
@@ -290,9 +295,21 @@ void send_data(const rdma::Record& pattern, const uint8_t* bytes, uint64_t lengt
 
 void RegisteredMemory::store(uint8_t device, const rdma::Piece& to, const uint8_t* bytes) {
   constexpr size_t kLoggedBytesMax = 1 << 20;
+  uint32_t& known = rdma::RdmaPort::of(link::port()).blanks_known;
+  Blank& blank = blanks_[device];
+  if (!bytes && known >> device & 1 && to.key == blank.key && to.bytes <= blank.bytes &&
+      to.address - blank.address <= blank.bytes - to.bytes)
+    return;
   const Registration* memory = Registration::covering(device, to);
   if (!memory) return;
   AddressSpace* space = memory->context.space;
+  if (!bytes && space == current.space && space != logged_space_) {
+    if (const Pin part = sealed_around(*memory, to); part.bytes != 0) {
+      blank = {part.address, part.bytes, to.key};
+      known |= 1 << device;
+      return;
+    }
+  }
   if (space == current.space || memory->is_shared) {
     in_process_of(*memory, [=] { store_now(*memory, to, bytes); });
     if (memory->is_shared && current.space->has_run_shared_code) current.space->catch_up();

@@ -58,8 +58,15 @@ class RegisteredMemory {
     bool is_zeros;
   };
 
+  // Registered memory that is sealed, so that to store zeros there changes nothing.
+  struct Blank {
+    uint64_t address, bytes;
+    uint32_t key;
+  };
+
   void empty_log();
 
+  Blank blanks_[kHostNicsMax] = {};       // by device: see RdmaPort::blanks_known
   AddressSpace* logged_space_ = nullptr;  // whose stores the log holds, if any
   Vector<LoggedStore> log_{arena()};
   Vector<uint8_t> logged_bytes_{arena()};
