@@ -62,15 +62,18 @@ void Content::append_pages(ByteView pages) {
 
   // All copies come first, since counting a reference waits for the stores before it.
   const std::shared_ptr<char[]> slab = take_slab(std::ranges::count(kinds, kNew) * kStride);
+  // Each is hashed while the next one's stores are on their way.
   uint64_t hashes[kSlabPagesMax] = {};
-  char* room = slab.get();
+  size_t copies = 0;
+  const auto hash_copy = [&](size_t copy) { hashes[copy] = hash_of({&slab[copy * kStride], kPageBytes}); };
   for (size_t i = 0; i < count; ++i) {
     if (kinds[i] != kNew) continue;
+    char* room = &slab[copies * kStride];
     std::memset(room + page(i).copy(room, kPageBytes), 0, kTrailerBytesMax);
-    hashes[i] = hash_of({room, kPageBytes});
-    room += kStride;
+    if (copies++ != 0) hash_copy(copies - 2);
   }
-  room = slab.get();
+  if (copies != 0) hash_copy(copies - 1);
+  copies = 0;
   for (size_t i = 0; i < count; ++i) {
     if (kinds[i] == kZeros) continue;
     SharedBytes& place = place_of(first + i);
@@ -78,8 +81,8 @@ void Content::append_pages(ByteView pages) {
       place = find(first + i - 1);
       continue;
     }
-    place = {{slab, room}, hashes[i]};
-    room += kStride;
+    place = {{slab, &slab[copies * kStride]}, hashes[copies]};
+    ++copies;
   }
 }
 

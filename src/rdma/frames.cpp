@@ -55,20 +55,22 @@ Frames::Handle Frames::take() {
     refill(shard.spare);
   const Handle handle = shard.spare.back();
   shard.spare.pop_back();
-  if (constexpr size_t kAhead = 4; shard.spare.size() >= kAhead)
-    prefetch_line_to_write(&frame(shard.spare[shard.spare.size() - kAhead]));
+  if (shard.spare.size() >= kAhead) prefetch_line_to_write(&frame(shard.spare[shard.spare.size() - kAhead]));
   std::memset(head(handle), 0, kCacheLineBytes);
   return handle;
 }
 
-Frames::Handle Frames::finish(Handle handle, uint32_t header_bytes, SharedBytes rest,
-                              uint32_t packet_bytes) const {
+Frames::Handle Frames::finish(Handle handle, uint32_t header_bytes, SharedBytes rest, uint32_t packet_bytes) {
   const uint32_t written = rest ? std::min(packet_bytes, kHeadBytes) : header_bytes;
   if (written > kCacheLineBytes) handle |= kSecondLine;
   if (written > 2 * kCacheLineBytes) handle |= kThirdLine;
   if (!rest) return packet_bytes > kHeadBytes ? handle | kZeroTail : handle;
   std::copy_n(rest.get(), written - header_bytes, head(handle) + header_bytes);
   if (packet_bytes <= kHeadBytes) return handle;
+  if (const std::vector<Handle>& spare = own_shard().spare; spare.size() >= kAhead) {
+    prefetch_line_to_write(&tail(spare[spare.size() - kAhead]));
+    prefetch_bytes_to_write(head(spare[spare.size() - kAhead]), kHeadBytes);
+  }
   tail(handle) = {rest.get() + (kHeadBytes - header_bytes), std::move(rest)};
   return handle | kOwnTail;
 }

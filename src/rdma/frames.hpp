@@ -33,7 +33,7 @@ class Frames {
   // A packet is made in three steps: take a frame, write its headers, and finish it, which gives its handle.
   Handle take();
   char* head(Handle handle) const { return frame(handle).head; }
-  Handle finish(Handle handle, uint32_t header_bytes, SharedBytes rest, uint32_t packet_bytes) const;
+  Handle finish(Handle handle, uint32_t header_bytes, SharedBytes rest, uint32_t packet_bytes);
 
   Handle copy(ByteView packet) { return finish(take(), 0, copy_of(packet), packet.size()); }
 
@@ -53,6 +53,8 @@ class Frames {
 
  private:
   static constexpr uint32_t kFramesMax = 1 << 26, kChunkFrames = 32768, kBatch = 256, kSpareMax = 32 * kBatch;
+
+  static constexpr size_t kAhead = 4;  // spare frames that are prefetched
 
   // More bits of a handle: these lines of its head were written. A free frame has only zeros there.
   static constexpr Handle kSecondLine = 1 << 28, kThirdLine = 1 << 27;

@@ -89,14 +89,19 @@ static void law_plan(struct nic_device* d, struct nic_connection* c) {
   bool may_send = own->flow.size_in_flight < own->flow.window;
   if (law.delivery == LAW_SELECTIVE) {
     const struct law_any_order* any = law_delivery(c);
+    const int64_t ack_at = any->receiver.latest_at + law_nic(d)->ack_delay;
+    if (any->receiver.waiting != 0 && ack_at < c->timer_at) c->timer_at = ack_at;
+    if (c->posted == 0) {  // it only receives
+      c->send_at = own->pacer.due_at = NIC_NEVER;
+      return;
+    }
     if (may_send && sr_is_too_small(&any->sender, c, (double)c->round_trip / own->flow.packet_time))
       nic_fail(
           "a path holds more packets than a connection can keep count of; send larger ones, or lower "
           "topology.mtu to their size");
     may_send = may_send && sr_has_more(&any->sender, c);
-    const int64_t probe_at = law_probe_at(d, c), ack_at = any->receiver.latest_at + law_nic(d)->ack_delay;
+    const int64_t probe_at = law_probe_at(d, c);
     if (probe_at < c->timer_at) c->timer_at = probe_at;
-    if (any->receiver.waiting != 0 && ack_at < c->timer_at) c->timer_at = ack_at;
   } else {
     // A window may have shrunk to packets of which none will be acknowledged.
     const struct law_in_order* ordered = law_delivery(c);

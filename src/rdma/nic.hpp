@@ -212,6 +212,7 @@ class alignas(64) Nic final : public Services {
 
   // nic_steady.cpp
   struct Inflow;
+  struct Cruise;
   law_in_order& delivery_of(nic_connection& seen);
   [[gnu::noinline]] bool begin_steady(Stream& stream);
   [[gnu::noinline]] void end_steady(Stream& stream);
@@ -226,8 +227,11 @@ class alignas(64) Nic final : public Services {
   void take_quietly(Inflow& inflow, const Arrival& arrival);
   void acknowledge_quietly(const Pair& pair, const Arrival& arrival);
   bool end_wait_steadily();
-  bool serve_steadily(Lane& lane, VirtualTime start, nic_device& device);
-  bool work_steadily(Lane& lane, uint32_t lane_bit, VirtualTime end, nic_device& device);
+  void reply_steadily(Lane& lane, VirtualTime start);
+  void leave_line(Lane& lane, Stream& stream);
+  bool serve_steadily(Cruise& cruise, VirtualTime start);
+  bool work_steadily(Cruise& cruise, VirtualTime end);
+  void end_lone_turns(Cruise& cruise);
   [[gnu::noinline]] NextArrival run_steadily(NextArrival next, VirtualTime until, VirtualTime& last_early);
 
   // nic_pairs.cpp
@@ -337,6 +341,7 @@ class alignas(64) Nic final : public Services {
   const Arrival* usual_ = nullptr;     // or the next middle packet of a write, which will be stored
   bool may_send_ = false;
   uint8_t steady_lane_ = 0;
+  bool has_met_usual_ = false;  // under a law over RoCE, so that run_steadily() is worth a try
   const uint32_t address_ = nic_address(id_);
   uint32_t recent_key_ = 0;  // it is registered, unless it is 0
   Timer lone_timer_;         // one that is not in the heap, which spares a paced flow that

@@ -227,6 +227,13 @@ inline void Nic::acknowledge_quietly(const Pair& pair, const Arrival& arrival) {
 
 // ---- The loop. It serves one lane, while no other has work.
 
+struct Nic::Cruise {
+  Lane& lane;
+  const uint32_t lane_bit;  // or 0 while it is paused
+  nic_device& device;
+  Stream* lone = nullptr;  // the only one in the line, which stays there while it waits for its pace
+};
+
 // As pop_timer() and fire(). False if it has done nothing.
 inline bool Nic::end_wait_steadily() {
   const VirtualTime time = lone_timer_.time;
@@ -242,42 +249,86 @@ inline bool Nic::end_wait_steadily() {
   return true;
 }
 
-// As serve(). False if it has done nothing.
-inline bool Nic::serve_steadily(Lane& lane, VirtualTime start, nic_device& device) {
-  if (!lane.replies.empty()) {
-    now_ = start;
-    put_on_cable(lane.replies.front());
-    lane.replies.drop();
-  } else {
-    const uint32_t who = lane.line.front();
-    if (who == kSockets) return false;
-    Stream& stream = *streams_[who];
-    if (stream.sent >= stream.usual_until || stream.send_at > start || !is_steady_at(stream, start))
-      return false;
-    now_ = start;
-    send_steadily(stream, device);
-    const bool is_alone = lane.line.begin() + 1 == lane.line.end();
-    if (is_alone && stream.send_at == now_) return true;
-    if (constexpr size_t kAhead = 4; lane.line.size() > kAhead && lane.line[kAhead] != kSockets)
-      prefetch_steady(*streams_[lane.line[kAhead]]);
-    lane.line.drop();
-    stream.is_in_line = false;
-    await_turn(stream);
-  }
+inline void Nic::reply_steadily(Lane& lane, VirtualTime start) {
+  now_ = start;
+  put_on_cable(lane.replies.front());
+  lane.replies.drop();
+}
+
+// After its turn. A sender that has the lane to itself puts this off for as long as nothing else happens.
+inline void Nic::leave_line(Lane& lane, Stream& stream) {
+  lane.line.drop();
+  stream.is_in_line = false;
+  await_turn(stream);
   if (lane.replies.empty() && lane.line.empty()) occupied_ &= ~(1 << steady_lane_);
+}
+
+// As serve(). False if it has done nothing.
+inline bool Nic::serve_steadily(Cruise& cruise, VirtualTime start) {
+  Lane& lane = cruise.lane;
+  if (!lane.replies.empty()) {
+    reply_steadily(lane, start);
+    if (lane.replies.empty() && lane.line.empty()) occupied_ &= ~cruise.lane_bit;
+    return true;
+  }
+  const uint32_t who = lane.line.front();
+  if (who == kSockets) return false;
+  Stream& stream = *streams_[who];
+  if (stream.sent >= stream.usual_until || stream.send_at > start || !is_steady_at(stream, start))
+    return false;
+  now_ = start;
+  send_steadily(stream, cruise.device);
+  const size_t waiting = lane.line.size();
+  if (constexpr size_t kAhead = 4; waiting > kAhead && lane.line[kAhead] != kSockets)
+    prefetch_steady(*streams_[lane.line[kAhead]]);
+  if (waiting == 1) {
+    cruise.lone = &stream;
+  } else {
+    leave_line(lane, stream);
+  }
   return true;
+}
+
+// All the NIC's own work before `end`. False if it has stopped short.
+inline bool Nic::work_steadily(Cruise& cruise, VirtualTime end) {
+  for (;;) {
+    if (Stream* const lone = cruise.lone) {
+      for (;;) {
+        const bool replies = !cruise.lane.replies.empty();
+        const VirtualTime start = latest(free_at_, replies ? now_ : latest(now_, lone->send_at));
+        if (start >= end && first_timer_ > end) return true;
+        if (start >= first_timer_ || start >= end) break;
+        if (replies) {
+          reply_steadily(cruise.lane, start);
+        } else {
+          if (lone->sent >= lone->usual_until || start >= lone->steady.until) break;
+          now_ = start;
+          send_steadily(*lone, cruise.device);
+        }
+      }
+      end_lone_turns(cruise);
+    }
+    const VirtualTime start = occupied_ & cruise.lane_bit ? latest(now_, free_at_) : kNever;
+    if (earliest(first_timer_, start) >= end) return true;
+    if (!(first_timer_ > start ? serve_steadily(cruise, start)
+                               : first_timer_ != first_in_heap_ && end_wait_steadily()))
+      return false;
+  }
+}
+
+inline void Nic::end_lone_turns(Cruise& cruise) {
+  if (Stream* lone = std::exchange(cruise.lone, nullptr); lone && lone->send_at > now_)
+    leave_line(cruise.lane, *lone);
 }
 
 // Returns the next arrival. A packet that wants no acknowledgement may be taken before earlier work of the
 // NIC's, which makes the branches easier to foresee, unless a sandbox could look. `last_early` is its time.
 [[gnu::flatten]] NextArrival Nic::run_steadily(NextArrival next, VirtualTime until, VirtualTime& last_early) {
   if (const uint8_t ready = occupied_ & ~paused_; ready != 0) {
-    if (!std::has_single_bit(ready)) return next;
+    if ((ready & (ready - 1)) != 0) return next;
     steady_lane_ = std::countr_zero(ready);
   }
-  Lane& lane = lanes_[steady_lane_];
-  nic_device& device = transport_.device();
-  const uint32_t lane_bit = 1 << steady_lane_ & ~paused_;
+  Cruise cruise{lanes_[steady_lane_], 1U << steady_lane_ & ~paused_, transport_.device()};
   const bool may_be_early = transport_.built_in() != nullptr;
   const VirtualTime limit = earliest(until, device_timer_at_);
   Inflow inflow;
@@ -292,37 +343,21 @@ inline bool Nic::serve_steadily(Lane& lane, VirtualTime start, nic_device& devic
       last_early = arrival.time;
       continue;
     }
-    if (!work_steadily(lane, lane_bit, earliest(arrival.time, limit), device) || arrival.time >= limit) break;
+    if (!work_steadily(cruise, earliest(arrival.time, limit)) || arrival.time >= limit) break;
     if (is_quiet) {
-      if (wants_ack && inflow.pair->lane != steady_lane_) {
-        steady_lane_ = inflow.pair->lane;
-        break;
-      }
+      if (wants_ack && inflow.pair->lane != steady_lane_) break;
       now_ = arrival.time;
       take_quietly(inflow, arrival);
       if (wants_ack) acknowledge_quietly(*inflow.pair, arrival);
     } else {
       Pair* pair = brief::is_ack(arrival.brief) ? find_pair(brief::pair(arrival.brief)) : nullptr;
-      if (!pair || !take_ack_steadily(pair->requests, arrival, device)) break;
+      if (!pair || !take_ack_steadily(pair->requests, arrival, cruise.device)) break;
     }
   }
   end_inflow(inflow);
+  end_lone_turns(cruise);
   find_next();
   return next;
-}
-
-// All the NIC's own work before `end`. False if it has stopped short.
-inline bool Nic::work_steadily(Lane& lane, uint32_t lane_bit, VirtualTime end, nic_device& device) {
-  for (;;) {
-    const VirtualTime start = occupied_ & lane_bit ? latest(now_, free_at_) : kNever;
-    if (first_timer_ <= start) {
-      if (first_timer_ >= end) return true;
-      if (first_timer_ == first_in_heap_ || !end_wait_steadily()) return false;
-    } else {
-      if (start >= end) return true;
-      if (!serve_steadily(lane, start, device)) return false;
-    }
-  }
 }
 
 }  // namespace slowlight::rdma

@@ -9,16 +9,15 @@
 namespace slowlight::rdma {
 
 [[gnu::flatten]] NextArrival Nic::run_alone(NextArrival next, VirtualTime until) {
-  const bool may_be_steady = transport_.format().is_roce_law;
   for (VirtualTime last_early;;) {
-    if (may_be_steady) next = run_steadily(next, until, last_early);
+    if (has_met_usual_) next = run_steadily(next, until, last_early);
     const Arrival& arrival = **next;
     const VirtualTime end = earliest(arrival.time, until);
     bus_.cause = Cause::kOwnWork;
     if (next_ < end) {
-      if (transport_.format().may_be_steady || !take_lone_turns(end)) step();
+      if ((has_met_usual_ && transport_.format().may_be_steady) || !take_lone_turns(end)) step();
     } else if (arrival.time < until) {
-      ++next;
+      if (const Arrival& later = **++next; later.body.head) prefetch_head(later.body, later.bytes);
       bus_.cause = Cause::kArrival;
       receive(arrival);
     } else {
@@ -89,6 +88,7 @@ void Nic::find_usual(Stream& stream, const Message& message) {
                         message.operation == Operation::kWrite && message.content.has_only_zeros() &&
                         (is_extended() || brief::of(usual_header(pair), 0) != 0);
   stream.usual_until = is_usual ? std::min({message.end, stream.posted, stream.fetch_at}) - 1 : 0;
+  has_met_usual_ |= stream.usual_until > stream.sent && transport_.format().is_roce_law;
 }
 
 inline uint32_t Nic::send_usual(Stream& stream, nic_packet& packet) {
@@ -169,8 +169,8 @@ inline bool Nic::take_usual(Pair& pair, const Arrival& arrival) {
   Stream& stream = pair.requests;
   if (!stream.is_known) return false;
   end_shortcuts(pair);
+  steady_lane_ = pair.lane % kInnerLane;
   if (brief::is_ack(word)) {
-    steady_lane_ = pair.lane % kInnerLane;
     show_brief(arrival, 0);
     take_reply(pair, {.operation = Operation::kAcknowledge, .psn = brief::psn(word)}, brief::port(word));
     return true;
@@ -178,6 +178,7 @@ inline bool Nic::take_usual(Pair& pair, const Arrival& arrival) {
   if (!is_next_usual(pair, arrival) || pair.settings.is_unreliable || !stream.early_bits.empty())
     return false;
   show_brief(arrival, pair.payload_bytes);
+  has_met_usual_ = transport_.format().is_roce_law;
   usual_ = &arrival;
   show(stream, NIC_DATA, stream.delivered);
   usual_ = nullptr;

@@ -27,8 +27,10 @@ struct pacer {
 // Returns `due_at`. A rate of 0 is no limit.
 static inline int64_t pacer_plan(struct pacer* p, struct pacers* all, int64_t now, double rate,
                                  bool may_send) {
-  all->sending += may_send - p->is_sending;
-  p->is_sending = may_send;
+  if (may_send != p->is_sending) {
+    all->sending += may_send - p->is_sending;
+    p->is_sending = may_send;
+  }
   const double gap = rate > 0 ? 8.0 * NIC_SECOND * p->wire_bytes / (rate > 1 ? rate : 1) : 0;
   const int64_t paced = p->sent_at - p->lag + (int64_t)gap;
   const int64_t earliest = p->due_at < now && rate > 0 ? p->due_at : now;
