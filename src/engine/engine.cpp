@@ -52,7 +52,7 @@ void Engine::advance(VirtualTime cap, VirtualTime floor, const Imports& imports)
   do {
     find_entries(floor);
     if (holds_hosts_) hold_hosts();
-    partition_->horizons->begin(cap, entries_);
+    partition_->horizons->begin(cap, entries_, goal_ < kNever);
   } while (!assigner_->run(cap));
   progress_.clear();
 }
@@ -140,7 +140,7 @@ void Engine::find_entries(VirtualTime floor) {
   } else {
     for (const Grouping::Feed& feed : grouping.feeds()) {
       entries_[feed.to] =
-          std::min(entries_[feed.to], std::max(floor, remote_progress_[feed.from]) + feed.delay);
+          std::min({entries_[feed.to], std::max(floor, remote_progress_[feed.from]) + feed.delay, goal_});
     }
   }
 }

@@ -8,6 +8,7 @@
 #include "sync/form_keeper.hpp"
 #include "sync/pacing/pacer.hpp"
 #include "sync/pacing/stride.hpp"
+#include "sync/window/slicer.hpp"
 
 namespace slowlight {
 
@@ -23,6 +24,8 @@ class WindowLoop {
 
   // The windows so far that were partly computed during their rounds.
   uint64_t overlaps() const { return overlaps_; }
+  // And those during whose rounds the next was begun.
+  uint64_t slices() const { return slices_; }
 
   // All partitions at once, after an epoch that ends in a checkpoint.
   void join_switches();
@@ -41,8 +44,10 @@ class WindowLoop {
 
   // The steps of a window. The first waits for its wall time, and publishes its cap.
   std::optional<RunningWindow> open(const pacing::Pacer& pacer, EpochCosts& costs);
-  bool compute(const RunningWindow& window);
+  bool compute(const RunningWindow& window, const window::Slicer::Goals& goals);
   void compute_rest(RunningWindow& window);
+  void compute_slice(const RunningWindow& window, VirtualTime goal, const Engine::Imports& imports);
+  void work_ahead(RunningWindow& window, VirtualTime goal);
   void note_computed(RunningWindow& window, VirtualTime reached, const pacing::Pacer& pacer) const;
   void close(const RunningWindow& window, EpochResult& result);
 
@@ -58,9 +63,10 @@ class WindowLoop {
   const supervisor::HostPool& hosts_;
   PublishedTimes& times_;
   pacing::Stride stride_;
+  window::Slicer slicer_;
   VirtualTime next_ = kNever;                     // as published when the last window had ended
   transport::WallClock::duration untold_time_{};  // computed since the last share, so it counts in the next
-  uint64_t overlaps_ = 0;
+  uint64_t overlaps_ = 0, slices_ = 0;
   window::Synchronizer synchronizer_;
   std::unique_ptr<FormKeeper> forms_;  // null unless the plan changes_form()
 };

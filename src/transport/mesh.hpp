@@ -36,6 +36,7 @@ enum class RecordKind : uint8_t {
   kLetter,
   kBody,
   kBodyNews,
+  kEarlyMark,
   kCount
 };
 

@@ -7,6 +7,7 @@
 //   ring         log N     to the next few around a ring, in ever longer strides: 2 or 3 log N from each
 //   star         2 hops    N at the centre, 1 elsewhere
 //   tree         3 or 5    up to a few leaders, all to all among them, and down again: about 2 from each
+//   ahead        1 hop     all to all twice, with work in between (slicer.hpp)
 #pragma once
 
 #include <optional>
@@ -19,7 +20,7 @@
 namespace slowlight::window {
 
 struct Shape {
-  enum class Kind : uint8_t { kAllToAll, kGrid, kRing, kStar, kTree };
+  enum class Kind : uint8_t { kAllToAll, kGrid, kRing, kStar, kTree, kAhead };
   Kind kind = Kind::kAllToAll;
   uint32_t width = 0;  // the length of a grid's rows, a ring's radix, or a tree's fan-in; at least 2
 
@@ -60,7 +61,7 @@ inline constexpr uint32_t kFullMeshUpTo = 64;
 
 // The shapes worth timing, the ring before those that need more connections. If not zero, `row_hint` is a row
 // length at which rows and columns are the peers that get packets anyway.
-std::vector<Shape> candidate_shapes(uint32_t partitions, uint32_t row_hint);
+std::vector<Shape> candidate_shapes(uint32_t partitions, uint32_t row_hint, bool can_work_ahead = false);
 
 // The candidate that is most like the named shape, which may have been for another number of partitions.
 std::optional<Shape> nearest_shape(std::span<const Shape> candidates, std::string_view name);
