@@ -1,4 +1,5 @@
 """The experiments that bench/run.py times."""
+import os
 from dataclasses import dataclass, field
 
 
@@ -25,6 +26,11 @@ PFC = {"switch.port_buffer": "null", "switch.shared_buffer": "{size: 32MB, alpha
 LINUX = {"programs": TCP, "host.stack": "linux", "switch.routing": "ecmp", "switch.ecn": "{min: 100kB}",
          "host.linux.sysctl": "{net.ipv4.tcp_congestion_control: dctcp, net.ipv4.tcp_rto_min_us: 1000}",
          "stop": "20s"}
+
+# HOMA_MODULE names a checkout of HomaModule.
+HOMA = {"programs": '[{hosts: all, run: [homa, "{index}", "{flows}"]}]', "host.stack": "linux",
+        "host.linux.modules": f"[{os.path.abspath(os.environ.get('HOMA_MODULE', 'HomaModule'))}]",
+        "switch.port_buffer": "4MB", "stop": "20s"}
 
 MANY_HOSTS = {"topology.fat_tree": "{pods: 64, racks_per_pod: 64, hosts_per_rack: 32}",
               "topology.rate": "400Gbps", "host.per_process": "32",
@@ -69,6 +75,8 @@ CASES = {
     "tcp-10ms": Case("a tenth of that", REFERENCE, cut("10ms", programs=TCP), payload_bytes=4148),
     "linux": Case("the reference over Linux's DCTCP", REFERENCE, LINUX, payload_bytes=4148, long=True),
     "linux-10ms": Case("a tenth of that", REFERENCE, cut("10ms") | LINUX, payload_bytes=4148, long=True),
+    "homa": Case("the reference over HomaModule", REFERENCE, HOMA, long=True),
+    "homa-10ms": Case("a tenth of that", REFERENCE, cut("10ms") | HOMA, long=True),
     "shared-10ms": Case("a tenth of the reference, with 32 hosts to a process", REFERENCE,
                         cut("10ms", host__per_process="32")),
     "pfc-10ms": Case("a tenth of the reference, with a shared buffer and PFC", REFERENCE, cut("10ms") | PFC),

@@ -77,6 +77,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Sharing a NIC between a host's sockets](nic-sharing.md)
 - [Where a second stack joins a host](stack-seam.md)
 - [Linux's own stack on every host](kernel-hosts.md)
+- [Making Linux's hosts cheaper](cheaper-kernel-hosts.md)
 - [Sockets against an outside suite](sockets-against-linux.md)
 - [TCP: written here, and what it costs](tcp.md)
 - [TCP, read against Linux's source](tcp-against-linux.md)

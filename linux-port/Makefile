@@ -3,6 +3,8 @@
 KBUILD_CFLAGS += -m64 -march=x86-64-v3 -mgeneral-regs-only -fcf-protection=none
 # For gdb. A module has its debug information instead, which takes no memory of a host.
 KBUILD_CFLAGS_KERNEL += -fasynchronous-unwind-tables
+# For kernel/hot_text.lds and hot_data.lds.
+KBUILD_CFLAGS_KERNEL += -ffunction-sections -fdata-sections
 KBUILD_CFLAGS_MODULE += -fno-asynchronous-unwind-tables
 KBUILD_CFLAGS += -fPIE -include $(srctree)/include/linux/hidden.h
 KBUILD_CFLAGS += -include $(srctree)/arch/library/include/asm/instructions.h
@@ -13,6 +15,8 @@ KBUILD_CFLAGS += -mmemcpy-strategy=unrolled_loop:256:noalign,libcall:-1:noalign
 ifdef CONFIG_LIBRARY_COUNTED
 KBUILD_CFLAGS += -ffixed-r11 -wrapper sh,$(srctree)/arch/library/counting.sh
 LDFLAGS_vmlinux += --wrap=schedule
+else
+LDFLAGS_vmlinux += --wrap=sk_page_frag_refill --wrap=mptcp_token_new_request --wrap=mptcp_token_new_connect
 endif
 LDFLAGS_vmlinux += -pie --no-dynamic-linker -z notext -z norelro -z max-page-size=4096
 LDFLAGS_vmlinux += --wrap=kernel_execve --wrap=__request_module --wrap=alloc_large_system_hash

@@ -9,9 +9,11 @@
 #ifndef LIBRARY_INTERFACE_H
 #define LIBRARY_INTERFACE_H
 
-#define LIBRARY_VERSION 10 /* goes up with every change to this file's meaning */
+#define LIBRARY_VERSION 11 /* goes up with every change to this file's meaning */
 #define LIBRARY_NEVER (~0ULL)
 #define LIBRARY_BYTES (1ULL << 30) /* the image and the zeroed, executable memory after it */
+#define LIBRARY_NOTED LIBRARY_BYTES /* added to the addresses of noted pages: see kernel/payloads.c */
+#define LIBRARY_NOTED_BYTES_MIN (32U << 10) /* they come in aligned blocks of at least so much */
 #define LIBRARY_QUEUES 8 /* of each NIC; a packet's is the top three bits of its TOS */
 #define LIBRARY_NICS_MAX 16
 
@@ -111,6 +113,8 @@ struct library_host {
 	int (*transmit)(const struct library_frame *frame); /* copies it, or refuses it with 0 */
 	void (*count_sent)(unsigned int nic, struct library_totals *totals); /* of what has begun to leave */
 	void (*discard)(void *pages, unsigned long bytes); /* they become zeros, and take no memory */
+	void (*copy_noted)(void *to, const void *from, unsigned long bytes); /* a memcpy() to or from noted pages */
+	void (*forget_noted)(const void *pages, unsigned long bytes); /* they are noted no longer */
 	void (*print)(const char *text, unsigned int bytes);
 	void (*place_section)(const char *module, const char *section, unsigned long address); /* for a debugger */
 	void (*miss_module)(const char *name);
@@ -122,6 +126,7 @@ struct library_kernel {
 
 	/* Kept by the host. */
 	unsigned long long now; /* ns, as CLOCK_MONOTONIC shows them */
+	int notes_payloads; /* it lets the kernel begin to use noted pages */
 	int nic_interrupt; /* cleared when it is taken */
 	unsigned int received; /* how many of the packets that were given to receive() the driver may take */
 	unsigned int
@@ -147,6 +152,7 @@ struct library_kernel {
 	 */
 	unsigned char *(*receive)(unsigned int nic, unsigned int bytes, int sound);
 	int (*holds_unsent)(void); /* in a qdisc, or in a closed socket that still tries to deliver it */
+	int (*is_nearly_full)(void); /* or else receive() surely has memory for 8 MiB more */
 	/* A line for each frame, from these registers of a kernel that will not run again. */
 	const char *(*backtrace)(unsigned long ip, unsigned long sp, unsigned long bp);
 

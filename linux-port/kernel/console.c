@@ -9,7 +9,12 @@
 
 #define FRAMES_MAX 32
 
-static void console_write(struct console *console, const char *text, unsigned int bytes) { HOST(print)(text, bytes); }
+/* One line of the boot gives the image's sizes. They would tie every digest to how the kernel was laid out. */
+static void console_write(struct console *console, const char *text, unsigned int bytes)
+{
+	if (library.booted || !strnstr(text, "K kernel code, ", bytes))
+		HOST(print)(text, bytes);
+}
 
 static struct console console = {
 	.name = "host",

@@ -68,6 +68,7 @@ struct library_kernel *__init library_entry(void)
 		.poll = library_poll,
 		.receive = library_receive,
 		.holds_unsent = library_holds_unsent,
+		.is_nearly_full = library_is_nearly_full,
 		.backtrace = library_backtrace,
 #ifdef CONFIG_LIBRARY_COUNTED
 		.instructions = &library_instructions,

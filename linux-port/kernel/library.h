@@ -1,6 +1,7 @@
 /* SPDX-License-Identifier: GPL-2.0-only */
 /* What the files of the port share. */
 #include <linux/sched.h>
+#include <linux/sizes.h>
 #include "../interface.h"
 
 struct net_device;
@@ -17,6 +18,14 @@ extern char library_call_host[];
 
 /* For a function of Linux's that the linker puts one of ours in front of. */
 #define WRAPPED(name) typeof(name) __real_##name, __wrap_##name
+
+/* A counted kernel is charged for its copies, so it makes them all. */
+#define HAS_NOTED_PAGES (!IS_ENABLED(CONFIG_LIBRARY_COUNTED))
+
+static inline bool library_is_noted(const void *address)
+{
+	return HAS_NOTED_PAGES && (unsigned long)address - PAGE_OFFSET - LIBRARY_NOTED < LIBRARY_NOTED - SZ_16M;
+}
 
 /* cpu.c */
 struct library_kernel *library_entry(void);
@@ -88,9 +97,14 @@ int library_holds_unsent(void);
 void library_init_memory(void);
 void library_promise_memory(void);
 void library_give_back_pages(void);
+void library_mark_noted(const struct page *page);
+int library_is_nearly_full(void);
 void *library_take_blocks(unsigned long count);
 void library_return_blocks(const void *first);
 unsigned long library_blocks_at(const void *address);
+
+/* payloads.c */
+struct page *library_alloc_for_module(gfp_t flags, unsigned int order, int node, nodemask_t *nodes);
 
 /* console.c */
 const char *library_backtrace(unsigned long ip, unsigned long sp, unsigned long bp);

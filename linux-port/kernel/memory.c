@@ -29,6 +29,7 @@ static struct {
 	unsigned long taken, freed_lately, freed_earlier;
 } states[PAGES_MAX / BITS_PER_LONG];
 static u64 next_sweep;
+static DECLARE_BITMAP(noted, LIBRARY_BYTES / LIBRARY_NOTED_BYTES_MIN); /* where a block of such pages begins */
 
 /* The largest blocks that were taken whole, in runs from the top. Each holds how many of its run are left. */
 static u8 runs[PAGES_MAX / MAX_ORDER_NR_PAGES];
@@ -58,6 +59,13 @@ static void __ref grow(void)
 	describe_pages(first, first + MAX_ORDER_NR_PAGES);
 	atomic_long_sub(MAX_ORDER_NR_PAGES, &the_zone()->managed_pages);
 	__free_pages_core(pfn_to_page(first), MAX_PAGE_ORDER, MEMINIT_EARLY);
+}
+
+int library_is_nearly_full(void)
+{
+	unsigned long next = max_pfn / MAX_ORDER_NR_PAGES, spare = 4;
+
+	return next + spare > ARRAY_SIZE(runs) || memchr_inv(&runs[next], 0, spare);
 }
 
 /* Zeroed and adjacent. They lie beyond all that the page allocator has been given. */
@@ -127,17 +135,6 @@ static int __init keep_no_reserve(void)
 }
 postcore_initcall_sync(keep_no_reserve);
 
-/* MPTCP falls back to TCP when a bucket of this table is full, so it has the size that 16 GB of memory give it. */
-WRAPPED(alloc_large_system_hash);
-void *__init __wrap_alloc_large_system_hash(const char *name, unsigned long bucket_bytes, unsigned long entries,
-					    int scale, int flags, unsigned int *shift, unsigned int *mask,
-					    unsigned long least, unsigned long most)
-{
-	if (!strcmp(name, "MPTCP token"))
-		entries = SZ_16K;
-	return __real_alloc_large_system_hash(name, bucket_bytes, entries, scale, flags, shift, mask, least, most);
-}
-
 void free_initmem(void) {}
 
 void arch_alloc_page(struct page *page, int order)
@@ -150,10 +147,15 @@ void arch_alloc_page(struct page *page, int order)
 		grow();
 }
 
+void library_mark_noted(const struct page *page) { __set_bit(page_to_phys(page) / LIBRARY_NOTED_BYTES_MIN, noted); }
+
 void arch_free_page(struct page *page, int order)
 {
 	unsigned long pfn = page_to_pfn(page), end = pfn + (1 << order);
 
+	if (HAS_NOTED_PAGES && PAGE_SIZE << order >= LIBRARY_NOTED_BYTES_MIN &&
+	    __test_and_clear_bit(PFN_PHYS(pfn) / LIBRARY_NOTED_BYTES_MIN, noted))
+		HOST(forget_noted)(pfn_to_virt(pfn) + LIBRARY_NOTED, PAGE_SIZE << order);
 	for (; pfn < end; pfn += BITS_PER_LONG) {
 		typeof(*states) *word = &states[BIT_WORD(pfn)];
 		unsigned long bits = word->taken & BITMAP_FIRST_WORD_MASK(pfn) & BITMAP_LAST_WORD_MASK(end);

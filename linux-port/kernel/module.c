@@ -29,6 +29,8 @@ int apply_relocate_add(Elf_Shdr *sections, const char *names, unsigned int symbo
 
 		if (IS_ENABLED(CONFIG_LIBRARY_COUNTED) && symbol->st_value == (u64)__real_schedule)
 			value = (u64)__wrap_schedule + entry->r_addend;
+		if (HAS_NOTED_PAGES && symbol->st_value == (u64)__alloc_pages_noprof)
+			value = (u64)library_alloc_for_module + entry->r_addend;
 		switch (ELF64_R_TYPE(entry->r_info)) {
 		case R_NONE:
 			break;

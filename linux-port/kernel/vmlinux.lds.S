@@ -13,7 +13,8 @@ SECTIONS
 	. = 0;
 	.text : {
 		library_base = .; _text = .; _stext = .;
-		TEXT_TEXT SCHED_TEXT LOCK_TEXT IRQENTRY_TEXT SOFTIRQENTRY_TEXT
+#include "hot_text.lds"
+		TEXT_TEXT *(.text.*) SCHED_TEXT LOCK_TEXT IRQENTRY_TEXT SOFTIRQENTRY_TEXT
 		_etext = .;
 	} :text
 	INIT_TEXT_SECTION(PAGE_SIZE)
@@ -35,6 +36,9 @@ SECTIONS
 	. = ALIGN(PAGE_SIZE);
 	.dynamic : { *(.dynamic) } :data :dynamic
 	.got : { *(.got) *(.got.plt) } :data
+	.hot : {
+#include "hot_data.lds"
+	}
 	RO_DATA(PAGE_SIZE)
 	__init_begin = .;
 	INIT_DATA_SECTION(16)
@@ -44,10 +48,11 @@ SECTIONS
 	__init_end = .;
 	_sdata = .;
 	RW_DATA(L1_CACHE_BYTES, PAGE_SIZE, THREAD_SIZE)
-	.data.rel : { *(.data.rel .data.rel.*) }
+	.data.rel : { *(.data.[!.]*) }
 	EXCEPTION_TABLE(16)
 	_edata = .;
 	BSS_SECTION(0, PAGE_SIZE, 0)
+	.bss.named : { *(.bss.[!.]*) }
 	. = ALIGN(PAGE_SIZE);
 	_end = .;
 

@@ -14,7 +14,13 @@ uint16_t fold(uint64_t sum) {
 
 // The sum is the same in either byte order, so most of it is taken in the machine's.
 uint16_t internet_checksum(const uint8_t* bytes, uint32_t count, uint64_t sum) {
-  uint64_t low = 0, high = 0;
+  uint64_t lines = 0;
+  for (; count >= 64; count -= 64, bytes += 64) {
+    asm("clc; .irp at, 0, 8, 16, 24, 32, 40, 48, 56; adc \\at(%1), %0; .endr; adc $0, %0"
+        : "+r"(lines)
+        : "r"(bytes), "m"(*reinterpret_cast<const uint8_t(*)[64]>(bytes)));
+  }
+  uint64_t low = static_cast<uint32_t>(lines), high = lines >> 32;
   for (uint64_t word = 0; count >= sizeof word; count -= sizeof word, bytes += sizeof word) {
     __builtin_memcpy(&word, bytes, sizeof word);
     low += static_cast<uint32_t>(word);

@@ -33,6 +33,7 @@ struct KernelConfig {
   Duration interrupt_delay;
   bool segmentation_offload;
   bool receive_offload;
+  bool notes_payloads;  // false in tests that compare with every byte being copied
 };
 
 namespace block {

@@ -81,6 +81,8 @@ class PoolLayout {
     return is_slice(buffer) ? 1 + kSliceTail : buffer >> kMarkShift;
   }
 
+  static constexpr uint8_t state_byte(Buffer buffer, State state) { return state + 4 * tail_mark(buffer); }
+
   // Whatever the name says, an MTU from here lies in the near pool.
   static constexpr uint64_t slice_offset(Buffer slice) {
     return kRepeated.offset + slice % kSlice / kSliceHeadsEnd;
@@ -275,7 +277,7 @@ class TransmitPool {
   }
 
   void set(Buffer buffer, PoolLayout::State state) {
-    __atomic_store_n(port_.at(PoolLayout::state_offset(buffer)), state + 4 * PoolLayout::tail_mark(buffer),
+    __atomic_store_n(port_.at(PoolLayout::state_offset(buffer)), PoolLayout::state_byte(buffer, state),
                      __ATOMIC_RELAXED);
   }
 

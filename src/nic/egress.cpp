@@ -203,8 +203,7 @@ void Egress::release_held(VirtualTime now) {
 [[gnu::hot]] void Egress::start(const Outbound& packet) {
   if (packet.stamped && packet.sender) [[unlikely]]
     packet.sender->on_departure(packet.buffer);
-  free_at_ = context_.now() + (ps_per_byte_ != 0 ? Duration(wire_bytes(packet.bytes) * ps_per_byte_)
-                                                 : rate_.serialization(packet.bytes));
+  free_at_ = context_.now() + serialization(packet.bytes);
   if (outlet_) [[unlikely]]
     return nic_.send_inside(packet.copy(), number_ - Sender::kInside, free_at_);
   nic_.depart(packet, number_, free_at_);

@@ -113,6 +113,21 @@ class Egress {
   VirtualTime next_start() const { return next_start_; }
   void start_next();
 
+  // Shows `visit` each packet that will start if none is added, and when its last bit leaves, for as long as
+  // it returns true. Returns when the one starts that it has refused, or kNever. No sender may have backlogs.
+  VirtualTime foresee(const auto& visit) const {
+    VirtualTime start = next_start_;
+    for (uint32_t priority = kNicPriorities; priority-- > 0;) {
+      if (((occupied_ & ~paused_) >> priority & 1) == 0) continue;
+      for (uint32_t slot = queues_[priority].common.first; slot != kNoSlot; slot = slots_[slot].next) {
+        const VirtualTime end = start + serialization(slots_[slot].packet.bytes);
+        if (!visit(slots_[slot].packet, start, end)) return start;
+        start = end;
+      }
+    }
+    return kNever;
+  }
+
   // What the link carries during tx_delay. A sender needs this much more outstanding to keep it busy.
   uint32_t pipeline_bytes() const { return pipeline_bytes_; }
 
@@ -149,6 +164,9 @@ class Egress {
   Backlog& backlog_of(const Sender* sender, uint32_t priority) {
     if (!sender || !sender->backlogs) return queues_[priority].common;
     return (number_ == 0 ? sender->backlogs : further_backlogs(*sender))[priority];
+  }
+  Duration serialization(uint32_t bytes) const {
+    return ps_per_byte_ != 0 ? Duration(wire_bytes(bytes) * ps_per_byte_) : rate_.serialization(bytes);
   }
   Backlog* further_backlogs(const Sender& sender);
   void count(const Outbound& packet) {

@@ -29,6 +29,19 @@ Nic::Nic(contract::NicPort& cable, const HostContext& context, HostHooks hooks)
     egress(index).set_rate(context_.port.sending_rates[index]);
 }
 
+// False if the packet is not to be listed.
+[[gnu::noinline]] bool Nic::prepare_listing(TransmitPool::Buffer buffer, uint32_t bytes) {
+  if (!departed_ahead_) {
+    hooks_.flush_port();
+    pool_.on_flushed();
+    return true;
+  }
+  skip_departures(--*departed_ahead_);
+  activity.add(Activity::kSent, 0, bytes);
+  pool_.give_up_claim(buffer);
+  return false;
+}
+
 [[gnu::noinline]] void Nic::report_drop(const Arrival& arrival, DropReason reason) {
   activity.has_overflowed |= reason == DropReason::kSocketFull;
   if (cable_.drop_count == contract::NicPort::kDropsMax) hooks_.flush_port();

@@ -101,6 +101,9 @@ class Nic {
     stack.receive(arrival);
   }
 
+  // The worker has sent so many of the first NIC's next packets already. They are counted down there.
+  void skip_departures(uint32_t& count) { departed_ahead_ = count != 0 ? &count : nullptr; }
+
   // Enters a packet from the link that no one took in the run's log of drops.
   void report_drop(const Arrival& arrival, DropReason reason);
 
@@ -133,11 +136,11 @@ class Nic {
   Egress& further_egress(uint32_t number);
   void send_inside(const Outbound& packet, uint32_t index, VirtualTime last_bit);
   void follow_rates();
+  bool prepare_listing(TransmitPool::Buffer buffer, uint32_t bytes);
 
   void depart(const Outbound& packet, uint32_t index, VirtualTime last_bit) {
-    if (cable_.departure_count == contract::NicPort::kDeparturesMax) [[unlikely]] {
-      hooks_.flush_port();
-      pool_.on_flushed();
+    if (cable_.departure_count == contract::NicPort::kDeparturesMax || departed_ahead_) [[unlikely]] {
+      if (!prepare_listing(packet.buffer, packet.bytes)) return;
     }
     activity.add(Activity::kSent, index, packet.bytes);
     pool_.depart(cable_, {last_bit, packet.buffer, packet.bytes, static_cast<uint16_t>(index)});
@@ -148,6 +151,7 @@ class Nic {
   const Arrival* arrival_ = nullptr;  // the next of this activation's
   const Arrival* arrivals_end_ = nullptr;
   contract::NicPort& cable_;
+  uint32_t* departed_ahead_ = nullptr;  // null once that is 0
   const HostContext context_;
   TransmitPool pool_;
   PacketTotals first_received_;

@@ -60,6 +60,9 @@ Host::Host(Context& context, HostId id, Block block)
       packets_(context, id, block_, output_),
       output_(id) {
   if (context.rdma) rdma_ = std::make_unique<HostRdma>(context, id, block_, goodput_);
+  const HostSettings& settings = context.experiment.host.of(id);
+  if (settings.kernel && settings.nic_owner == contract::NicOwner::kStack && !rdma_ && !packets_.is_slowed())
+    doze_.emplace(block_, context.topology.mtu(), packets_);
 }
 
 void Host::configure() {
@@ -102,6 +105,7 @@ void Host::configure() {
   config.has_slowed_nics = packets_.is_slowed();
   if (settings.rdma) config.net.tx_delay -= settings.rdma->pcie_delay;  // the NICs add that
   block_.configure(config, programs, settings.kernel);
+  if (doze_ && may_use("dozing")) doze_->allow();
   port_.in_vain_from = kNever;
   programs_alive_ = programs.size();
 }
@@ -124,16 +128,29 @@ VirtualTime Host::horizon_of_rates(VirtualTime first_arrival, VirtualTime horizo
   return interval_.is_after_end() ? horizon : std::min(horizon, until);
 }
 
+bool Host::pass_asleep(std::span<const Delivery> arrivals, VirtualTime horizon, const Staging& staging,
+                       std::vector<Sent>& departures) {
+  if (failed_ || interval_.is_after_end() || !doze_->can_pass(arrivals, horizon)) return false;
+  CHECK(horizon >= interval_.horizon);
+  interval_.start = std::exchange(interval_.horizon, horizon);
+  if (!doze_->pass(arrivals, interval_, staging, departures)) return !fail_overwritten("transmit queue");
+  wake_ = doze_->wake();
+  clock_ = std::max(clock_, doze_->last_event());
+  return true;
+}
+
 bool Host::stage(std::span<const Delivery>& arrivals, VirtualTime horizon, Staging& staging) {
   CHECK(horizon >= interval_.horizon);
   if (packets_.is_slowed()) [[unlikely]]
     horizon = horizon_of_rates(arrivals.empty() ? horizon : arrivals.front().time, horizon);
-  const bool has_arrivals = packets_.choose(arrivals, horizon);
+  const uint32_t held = doze_ ? doze_->held_count() : 0;
+  const bool has_arrivals = packets_.choose(arrivals, horizon, held) || held != 0;
   interval_.start = interval_.horizon;
   interval_.horizon = arrivals.empty() ? horizon : std::min(horizon, arrivals.front().time);
   if (!has_arrivals && wake_ >= interval_.horizon && !interval_.is_after_end() && !rdma_) return false;
 
-  const uint32_t offset = packets_.stage(interval_, staging);
+  const uint32_t offset = packets_.stage(held, interval_, staging);
+  if (doze_) doze_->end();
   if (!failed_) staging.offset = offset;
   if (!failed_ && rdma_) rdma_->stage(nics_interval(), staging);
   port_.horizon = interval_.horizon;
@@ -189,7 +206,8 @@ void Host::end_activation() {
   const VirtualTime now = read_once(port_.now);
   const Duration added = read_once(port_.polling.added);
   const bool is_added_time_possible = added >= Duration{} && VirtualTime{} + added <= now;
-  if (wake < interval_.horizon || programs_alive > 1 << 20 || !is_added_time_possible) {
+  if (wake < interval_.horizon || programs_alive > 1 << 20 || !is_added_time_possible ||
+      (doze_ && !doze_->begin(interval_.horizon))) {
     fail_overwritten("port");
     return;
   }
@@ -283,7 +301,7 @@ void Host::close_epoch(Segment& segment) {
                           .tcp = read_once(port_.tcp_counts),
                           .calls = read_once(port_.call_times)};
   add_measurement(segment, counts);
-  goodput_.close_epoch(port_, context_, id_, segment);
+  goodput_.close_epoch(port_, context_, id_, doze_ ? doze_->held_since() : kNever, segment);
   output_.close_epoch(segment);
 }
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "supervisor/context.hpp"
+#include "supervisor/host_doze.hpp"
 #include "supervisor/host_goodput.hpp"
 #include "supervisor/host_packets.hpp"
 #include "supervisor/host_rdma.hpp"
@@ -47,8 +48,17 @@ class Host {
 
   // Nearly all that a batch touches is cold. These start the misses of each step for all its hosts at once.
   void prefetch() const;
-  void prefetch_port(std::span<const Delivery> arrivals) const { packets_.prefetch_arrivals(arrivals); }
+  void prefetch_port(std::span<const Delivery> arrivals) const {
+    packets_.prefetch_arrivals(arrivals);
+    if (doze_) doze_->prefetch();
+  }
   void prefetch_departures() const { packets_.prefetch_departures(); }
+
+  // False, with nothing done, unless it can be left asleep up to the horizon.
+  bool doze(std::span<const Delivery> arrivals, VirtualTime horizon, const Staging& staging,
+            std::vector<Sent>& departures) {
+    return doze_ && pass_asleep(arrivals, horizon, staging, departures);
+  }
 
   // Goes as far as arrivals fit and its NICs keep their rates. False if the host need not run for that.
   bool stage(std::span<const Delivery>& arrivals, VirtualTime horizon, Staging& staging);
@@ -110,6 +120,7 @@ class Host {
   void serialize(auto& archive) {
     archive(packets_, interval_.horizon, wake_, clock_, programs_alive_, output_);
     if (rdma_) archive(*rdma_);
+    if (doze_) archive(*doze_);
   }
 
   unsigned runner = 0;  // where it last ran, or should first run
@@ -119,6 +130,8 @@ class Host {
   // The NICs serve the host through the grace too.
   Interval nics_interval() const { return {interval_.start, interval_.horizon}; }
   VirtualTime horizon_of_rates(VirtualTime first_arrival, VirtualTime horizon);
+  bool pass_asleep(std::span<const Delivery> arrivals, VirtualTime horizon, const Staging& staging,
+                   std::vector<Sent>& departures);
   Segment close_nics_epoch();
   bool take_lists(std::vector<Sent>& departures);
   bool take_journal(ByteView journal);
@@ -142,6 +155,7 @@ class Host {
   pid_t first_pid_ = 0;
   std::unique_ptr<HostRdma> rdma_;
   HostPackets packets_;
+  std::optional<HostDoze> doze_;
   HostGoodput goodput_;
   HostOutput output_;
   std::unique_ptr<Segment> nics_last_epoch_;  // closed at the run's end, so that nothing later counts

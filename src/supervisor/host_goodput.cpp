@@ -35,7 +35,7 @@ void HostGoodput::count_for_flow(const contract::GoodputWatch& watch, Period who
 }
 
 void HostGoodput::close_epoch(const contract::Port& port, const Context& context, HostId host,
-                              Segment& segment) {
+                              VirtualTime held_since, Segment& segment) {
   const auto [stream_bytes, opaque_bytes, load_bytes, stream_load_bytes] = std::exchange(totals_, {});
   if (context.traffic) {
     add_measurement(segment, LoadSample{host, load_bytes});
@@ -45,8 +45,11 @@ void HostGoodput::close_epoch(const contract::Port& port, const Context& context
       add_measurement(segment, ReceiptSample{host, stream_bytes + opaque_bytes, opaque_bytes});
   }
   for (const auto& [key, sample] : std::exchange(samples_, {})) add_measurement(segment, sample);
-  if (const VirtualTime from = read_once(port.goodput_pending_from); from != kNever)
-    add_measurement(segment, PendingGoodput{from});
+  VirtualTime from = read_once(port.goodput_pending_from);
+  if (const Duration interval = read_once(port.config.goodput_watch.interval);
+      held_since != kNever && interval > Duration{})
+    from = std::min(from, held_since - (held_since - kTimeZero) % interval);
+  if (from != kNever) add_measurement(segment, PendingGoodput{from});
 }
 
 }  // namespace slowlight::supervisor

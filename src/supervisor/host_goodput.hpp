@@ -31,7 +31,9 @@ class HostGoodput {
   void count_for_flow(const contract::GoodputWatch& watch, Period whole, uint32_t bytes, GoodputSample flow);
 
   // After this it holds nothing.
-  void close_epoch(const contract::Port& port, const Context& context, HostId host, Segment& segment);
+  // The worker has kept back arrivals from `held_since` on.
+  void close_epoch(const contract::Port& port, const Context& context, HostId host, VirtualTime held_since,
+                   Segment& segment);
 
  private:
   struct Totals {

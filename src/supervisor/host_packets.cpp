@@ -14,15 +14,16 @@ namespace slowlight::supervisor {
 namespace {
 
 // Arrivals of one instant stay together, since a horizon cannot come between them.
-size_t count_that_fits(std::span<const Delivery> arrivals) {
+size_t count_that_fits(std::span<const Delivery> arrivals, uint32_t held) {
   static_assert(kHostNicsMax <= contract::NicPort::kArrivalsMax);
   size_t count = 0;
-  for (uint64_t bytes = 0; count < std::min<size_t>(arrivals.size(), contract::NicPort::kArrivalsMax);
+  for (uint64_t bytes = 0; count < std::min<size_t>(arrivals.size(), contract::NicPort::kArrivalsMax - held);
        ++count) {
     bytes += staged_bytes(arrivals[count].bytes);
     if (bytes > Staging::kHostBytesMax && arrivals[count].time != arrivals[0].time) break;
   }
-  while (count < arrivals.size() && arrivals[count].time == arrivals[count - 1].time) CHECK(--count > 0);
+  while (count != 0 && count < arrivals.size() && arrivals[count].time == arrivals[count - 1].time) --count;
+  CHECK(count != 0 || arrivals.empty() || held != 0);
   return count;
 }
 
@@ -96,19 +97,20 @@ void HostPackets::prefetch_departures() const {
   }
 }
 
-bool HostPackets::choose(std::span<const Delivery>& arrivals, VirtualTime horizon) {
-  staged_ = arrivals.first(count_that_fits(arrivals));
+bool HostPackets::choose(std::span<const Delivery>& arrivals, VirtualTime horizon, uint32_t held) {
+  staged_ = arrivals.first(count_that_fits(arrivals, held));
   while (is_slowed_ && !staged_.empty() && staged_.back().time >= horizon)
     staged_ = staged_.first(staged_.size() - 1);
   arrivals = arrivals.subspan(staged_.size());
   return !staged_.empty();
 }
 
-uint32_t HostPackets::stage(const Interval& interval, const Staging& staging) {
-  const std::span<const Delivery> staged = staged_;
+uint32_t HostPackets::list(std::span<const Delivery> staged, uint32_t held, const Interval& interval,
+                           const Staging& staging) {
   VirtualTime last = interval.start;
   uint32_t offset = staging.offset;
-  contract::Arrival* next = port_.nics[0].arrivals;
+  contract::Arrival* const first = port_.nics[0].arrivals + held;
+  contract::Arrival* next = first;
   static_assert(contract::NicPort::kArrivalsMax <= 64);
   StagedTails tails;
   StagingHints hints{.upcoming = staging.upcoming};
@@ -116,7 +118,7 @@ uint32_t HostPackets::stage(const Interval& interval, const Staging& staging) {
     CHECK(packet.time >= last && packet.time < interval.horizon);
     last = packet.time;
     const uint16_t tail_back = tails.refer(packet, offset);
-    hints.heads_only |= uint64_t{tail_back != 0} << (next - port_.nics[0].arrivals);
+    hints.heads_only |= uint64_t{tail_back != 0} << (next - first);
     *next++ = {packet.time,       packet.sequence, packet.source.number,
                packet.is_trimmed, packet.nic,      offset / contract::Arrival::kAlignment,
                packet.tos,        packet.bytes,    tail_back};
@@ -126,7 +128,7 @@ uint32_t HostPackets::stage(const Interval& interval, const Staging& staging) {
   }
   arrivals_hash_.copy_and_add(staged, staging.all + staging.offset, ArrivalHash::widest(), hints);
   port_.staging = reinterpret_cast<const uint8_t*>(contract::staging::kAddress);
-  port_.nics[0].arrival_count = staged.size();
+  port_.nics[0].arrival_count = held + staged.size();
   return offset;
 }
 
@@ -180,6 +182,19 @@ bool HostPackets::take(const contract::Departure& departure, const Interval& int
                         departure.bytes, ports[0], ports[1], header.protocol, header.tos, header.ttl,
                         static_cast<uint8_t>(departure.nic)});
   return true;
+}
+
+VirtualTime HostPackets::start_of(const contract::Departure& planned) const {
+  return std::clamp(planned.time, kTimeZero, kNever) - first_cable_.rate.serialization(planned.bytes);
+}
+
+bool HostPackets::take_planned(const contract::Departure& planned, const Interval& interval,
+                               std::vector<Sent>& departures) {
+  using contract::PoolLayout;
+  if (!context_.pool.contains(planned.buffer)) return false;
+  *block_.at(PoolLayout::state_offset(planned.buffer)) =
+      PoolLayout::state_byte(planned.buffer, PoolLayout::kDeparted);
+  return take(planned, interval, departures);
 }
 
 bool HostPackets::take(const contract::HostDrop& drop, const Interval& interval) {

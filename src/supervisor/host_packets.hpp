@@ -47,10 +47,20 @@ class HostPackets {
   VirtualTime follow_rates(VirtualTime time);
 
   // Takes off the front as many as come before the horizon and fit one activation. False if there are none.
-  bool choose(std::span<const Delivery>& arrivals, VirtualTime horizon);
+  // The port lists `held` already.
+  bool choose(std::span<const Delivery>& arrivals, VirtualTime horizon, uint32_t held);
 
-  // Lists the chosen ones in the port, and copies them. Returns the offset after the last.
-  uint32_t stage(const Interval& interval, const Staging& staging);
+  // Lists the chosen ones in the port after those, and copies them. Returns the offset after the last.
+  uint32_t stage(uint32_t held, const Interval& interval, const Staging& staging) {
+    return list(staged_, held, interval, staging);
+  }
+  uint32_t list(std::span<const Delivery> arrivals, uint32_t held, const Interval& interval,
+                const Staging& staging);
+
+  // For a packet that the first NIC sends while its host dozes. The second is false if it makes no sense.
+  VirtualTime start_of(const contract::Departure& planned) const;
+  bool take_planned(const contract::Departure& planned, const Interval& interval,
+                    std::vector<Sent>& departures);
 
   // Empties the lists of departures and drops. Returns the name of one that makes no sense, or null.
   const char* take_lists(const Interval& interval, std::vector<Sent>& departures);

@@ -203,6 +203,7 @@ void HostRunner::dismiss(Pack& pack, const std::function<bool(const Host*)>& lea
 // False if the host has reached the job's horizon without running.
 bool HostRunner::stage(Job& job) {
   Host& host = *job.host;
+  if (host.doze(job.arrivals, job.horizon, staging_, job.departures)) return false;
   while (!host.stage(job.arrivals, job.horizon, staging_)) {
     if (host.horizon() == job.horizon) return false;
   }

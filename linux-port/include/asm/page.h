@@ -36,7 +36,13 @@ void arch_free_page(struct page *page, int order);
 /* Physical address 0 is the image's first byte, and RAM follows the image. */
 extern char library_base[];
 #define PAGE_OFFSET ((unsigned long)library_base)
+#ifdef CONFIG_LIBRARY_COUNTED
 #define __pa(x) ((unsigned long)(x)-PAGE_OFFSET)
+#else /* Some pages have a second address: see kernel/payloads.c. */
+#define NOTED_SHIFT 30
+#define __pa(x) (((unsigned long)(x)-PAGE_OFFSET) & ~(1UL << NOTED_SHIFT))
+#define page_to_virt(page) (__va(page_to_phys(page)) + (((page)->flags >> PG_arch_1 & 1) << NOTED_SHIFT))
+#endif
 #define __va(x) ((void *)((unsigned long)(x) + PAGE_OFFSET))
 #define virt_to_pfn(x) (__pa(x) >> PAGE_SHIFT)
 #define pfn_to_virt(pfn) __va((pfn) << PAGE_SHIFT)

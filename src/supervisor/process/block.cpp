@@ -112,7 +112,8 @@ const contract::KernelConfig* put_kernel(LaunchWriter& writer, const LinuxSettin
                             put_sysctls(settings.sysctls),
                             settings.interrupt_delay,
                             settings.segmentation_offload,
-                            settings.receive_offload};
+                            settings.receive_offload,
+                            may_use("slices")};
   return writer.put<KernelConfig>({&config, 1});
 }
 

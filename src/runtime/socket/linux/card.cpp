@@ -14,29 +14,6 @@ constexpr size_t kRingPackets = 4096;
 // Linux lets interrupts keep a core for so long, and then leaves their work to a thread.
 constexpr Duration kInterruptsMax = 2ms;
 
-// Reads a frame's bytes in order.
-class Gatherer {
- public:
-  explicit Gatherer(const library_piece* pieces) : piece_(pieces) {}
-
-  void skip_within_first(uint32_t bytes) { offset_ = bytes; }
-
-  void take(uint8_t* to, uint32_t bytes) {
-    while (bytes != 0) {
-      for (; offset_ == piece_->bytes; offset_ = 0) ++piece_;
-      const uint32_t part = std::min(bytes, piece_->bytes - offset_);
-      link::copy_for_sending(to, piece_->data + offset_, part);
-      to += part;
-      offset_ += part;
-      bytes -= part;
-    }
-  }
-
- private:
-  const library_piece* piece_;
-  uint32_t offset_ = 0;
-};
-
 // Turns a copy of a frame's headers into those of one of its segments.
 void finish_segment(uint8_t* packet, uint32_t bytes, uint32_t index, uint32_t offset, bool is_last) {
   auto& ip = header_at<IpHeader>(packet);
@@ -54,8 +31,8 @@ bool has_sound_header(const library_piece& piece) {
 }
 
 // Gives the packet the checksums of the link: see IpHeader. One that would surely come out right is left to
-// the receiver, who may have no need of it.
-void offload_checksums(uint8_t* packet, uint32_t bytes, const library_frame& frame) {
+// the receiver, who may have no need of it. Only a slice has a `tail`.
+void offload_checksums(uint8_t* packet, const uint8_t* tail, uint32_t bytes, const library_frame& frame) {
   auto& ip = header_at<IpHeader>(packet);
   ip.checksum = frame.is_ipv6 || has_sound_header(frame.pieces[0]) ? IpHeader::kAsSent : IpHeader::kDamaged;
   if (frame.checksum_at == 0 || frame.checksum_at + sizeof(Be16) > bytes) return;
@@ -66,15 +43,70 @@ void offload_checksums(uint8_t* packet, uint32_t bytes, const library_frame& fra
   if (is_usual && (frame.segment_bytes != 0 || field == seed)) {
     ip.checksum = field = 0;
   } else {
-    const uint16_t sum = internet_checksum(packet + frame.checksum_from, bytes - frame.checksum_from);
+    const uint32_t in_head = tail ? PoolLayout::kSmallBytes : bytes;
+    const uint16_t of_head = ~internet_checksum(packet + frame.checksum_from, in_head - frame.checksum_from);
+    const uint16_t sum = internet_checksum(tail, bytes - in_head, of_head);
     field = sum != 0 ? sum : 0xffff;
   }
 }
 
+Doze* doze_of(Port& port) {
+  auto* doze = reinterpret_cast<Doze*>(port.at(Doze::place(port.config.mtu).offset));
+  return doze->is_allowed ? doze : nullptr;
+}
+
+// Then only a timer can make it do anything but what its card does.
+bool sleeps_soundly(const Host& host) {
+  const bool is_draining = host.has_drained && host.programs_alive != 0;
+  return host.core.runnable.empty() && (!current.thread || current.thread->blocked) &&
+         host.backing_off.empty() && !is_draining && !host.terminated;
+}
+
 }  // namespace
+
+// Reads a frame's bytes in order.
+class Card::Gatherer {
+ public:
+  Gatherer(const library_piece* pieces, NotedPages& noted) : piece_(pieces), noted_(&noted) {}
+
+  void skip_within_first(uint32_t bytes) { offset_ = bytes; }
+
+  void take(uint8_t* to, uint32_t bytes) {
+    for (RepeatedRun::Part part; bytes != 0; to += part.size(), bytes -= part.size()) {
+      part = next(bytes);
+      link::copy_for_sending(to, part.data(), part.size());
+    }
+  }
+
+  // Passes over so many, and gives their place in the RepeatedRun. Without one it is left anywhere.
+  std::optional<uint32_t> take_slice(uint32_t bytes) {
+    RepeatedRun& repeated = noted_->repeated;
+    RepeatedRun::Part part = next(bytes);
+    const std::optional<uint32_t> place = repeated.place_of(part);
+    for (uint32_t done = part.size(); place && done < bytes; done += part.size()) {
+      part = next(bytes - done);
+      if (!repeated.place_of(part) || !repeated.has(*place + done, part)) return std::nullopt;
+    }
+    return place;
+  }
+
+ private:
+  RepeatedRun::Part next(uint32_t most) {
+    for (; offset_ == piece_->bytes; offset_ = 0) ++piece_;
+    const RepeatedRun::Part part =
+        noted_->first_part(piece_->data + offset_, std::min(most, piece_->bytes - offset_));
+    offset_ += part.size();
+    return part;
+  }
+
+  const library_piece* piece_;
+  NotedPages* noted_;
+  uint32_t offset_ = 0;
+};
 
 Card::Card(nic::Nic& nic, Library& library, Duration interrupt_delay)
     : fates(nic),
+      noted(nic.pool(), library.kernel()),
       nic_(nic),
       library_(library),
       interrupt_delay_(interrupt_delay),
@@ -83,6 +115,7 @@ Card::Card(nic::Nic& nic, Library& library, Duration interrupt_delay)
       hosts_(link::port().config.host_count),
       nics_(link::port().config.nics),
       host_(link::port().config.id),
+      doze_(doze_of(link::port())),
       queues_(static_cast<Queue*>(arena().allocate(sizeof(Queue) * nics_ * LIBRARY_QUEUES))) {
   for (uint32_t i = 0; i < nics_ * LIBRARY_QUEUES; ++i) (new (&queues_[i]) Queue)->card = this;
 }
@@ -108,11 +141,10 @@ bool Card::transmit(const library_frame& frame) {
   const uint8_t protocol = header.ip().protocol;
   if (protocol != kProtocolTcp && !is_icmp(protocol) && now() < link::port().terminate)
     link::port().has_sent_datagram = true;
-  Gatherer rest(frame.pieces);
+  Gatherer rest(frame.pieces, noted);
   if (frame.segment_bytes == 0 || frame.bytes <= frame.header_bytes) {
     if (frame.bytes > mtu_) return false;
-    const TransmitPool::Buffer buffer = nic_.allocate(frame.bytes);
-    rest.take(nic_.pool().data(buffer), frame.bytes);
+    const TransmitPool::Buffer buffer = gather(rest, 0, frame.bytes, frame);
     if (frame.is_ipv6) to_link_form(nic_.pool().data(buffer), frame.bytes);
     send(buffer, frame.bytes, frame, true);
     return true;
@@ -123,20 +155,45 @@ bool Card::transmit(const library_frame& frame) {
   for (uint32_t index = 0, offset = 0; head + offset < frame.bytes; ++index, offset += frame.segment_bytes) {
     const uint32_t bytes = std::min(head + frame.segment_bytes, frame.bytes - offset);
     const bool is_last = offset + bytes == frame.bytes;
-    const TransmitPool::Buffer buffer = nic_.allocate(bytes);
+    const TransmitPool::Buffer buffer = gather(rest, head, bytes, frame);
     uint8_t* packet = nic_.pool().data(buffer);
     memcpy(packet, first, head);
     if (frame.is_ipv6) to_link_form(packet, head);
     finish_segment(packet, bytes, index, offset, is_last);
-    rest.take(packet + head, bytes - head);
     send(buffer, bytes, frame, is_last);
   }
   return true;
 }
 
+// Makes a packet but for its first `skipped` bytes. All that the card reads or writes lies in its buffer.
+TransmitPool::Buffer Card::gather(Gatherer& rest, uint32_t skipped, uint32_t bytes,
+                                  const library_frame& frame) {
+  constexpr uint32_t kHead = PoolLayout::kSmallBytes;
+  TransmitPool& pool = nic_.pool();
+  const bool are_headers_short = skipped <= kHead && frame.pieces[0].bytes <= kHead &&
+                                 frame.checksum_at + sizeof(Be16) <= kHead && frame.checksum_from % 2 == 0;
+  if (bytes > kHead && are_headers_short) {
+    Gatherer ahead = rest;
+    uint8_t head[kHead];
+    ahead.take(head + skipped, kHead - skipped);
+    const std::optional<uint32_t> place = ahead.take_slice(bytes - kHead);
+    if (place && pool.can_slice() && noted.repeated.publish()) {
+      const TransmitPool::Buffer small = nic_.allocate(kHead, true);
+      memcpy(pool.small_data(small) + skipped, head + skipped, kHead - skipped);
+      rest = ahead;
+      return pool.slice(small, *place);
+    }
+  }
+  const TransmitPool::Buffer buffer = nic_.allocate(bytes);
+  rest.take(pool.data(buffer) + skipped, bytes - skipped);
+  return buffer;
+}
+
 void Card::send(TransmitPool::Buffer buffer, uint32_t bytes, const library_frame& frame, bool is_last) {
   uint8_t* packet = nic_.pool().data(buffer);
-  offload_checksums(packet, bytes, frame);
+  const uint8_t* tail =
+      PoolLayout::is_slice(buffer) ? link::port().at(PoolLayout::slice_offset(buffer)) : nullptr;
+  offload_checksums(packet, tail, bytes, frame);
   nic_.egress(frame.queue / LIBRARY_QUEUES)
       .send({&queues_[frame.queue], buffer, static_cast<uint16_t>(bytes),
              static_cast<uint8_t>(tos_priority(header_at<IpHeader>(packet).tos)), is_last});
@@ -153,17 +210,42 @@ void Card::receive(const Arrival& arrival) {
     return nic_.report_drop(arrival, DropReason::kDiscarded);
   }
   const Port& port = nic_.context().port;
-  const bool is_sound = leaves_checksum(port.bytes_of(arrival), arrival.bytes);
+  const bool was_held = doze_ && &arrival < nic_.arrivals().data() + doze_->held_count;
+  const uint8_t* head = was_held ? doze_->held_bytes(arrival) : port.bytes_of(arrival);
+  const bool is_sound = leaves_checksum(head, arrival.bytes);
   uint8_t* to = library_.enter(
       [&](library_kernel& kernel) { return kernel.receive(arrival.nic, arrival.bytes, is_sound); });
-  const uint8_t* tail = port.tail_of(arrival);
-  memcpy(to, port.bytes_of(arrival), tail ? Arrival::kHeadBytes : arrival.bytes);
+  const uint8_t* tail =
+      arrival.tail_back != 0 ? head - size_t{Arrival::kAlignment} * arrival.tail_back : nullptr;
+  memcpy(to, head, tail ? Arrival::kHeadBytes : arrival.bytes);
   if (tail) memcpy(to + Arrival::kHeadBytes, tail, arrival.bytes - Arrival::kHeadBytes);
   const auto& ip = header_at<IpHeader>(to);
   header_at<EthernetHeader>(to - sizeof(EthernetHeader)) = frame_header(ip, false);
   fates.add(arrival, to);
   finish_checksums(to, arrival.bytes);
   interrupt_for(arrival.time + rx_delay_);
+}
+
+void Card::begin_activation() {
+  if (doze_) nic_.skip_departures(doze_->departed_count);
+}
+
+// An arrival that is dropped, or for which the kernel has no memory, must be met in its own activation.
+void Card::offer_to_doze() {
+  if (!doze_) return;
+  doze_->until = kTimeZero;
+  doze_->patience = rx_delay_ + interrupt_delay_;
+  doze_->planned_count = 0;
+  if (!sleeps_soundly(this_host()) || has_waited_ || library_.ask(&library_kernel::is_nearly_full)) return;
+  VirtualTime until = timers().next_time();
+  const VirtualTime unplanned =
+      nic_.egress(0).foresee([&](const nic::Outbound& packet, VirtualTime start, VirtualTime end) {
+        if (start >= until || doze_->planned_count == Doze::kPlannedMax) return false;
+        if (packet.stamped) until = std::min(until, start + interrupt_delay_);
+        doze_->planned[doze_->planned_count++] = {end, packet.buffer, packet.bytes, 0};
+        return true;
+      });
+  doze_->until = std::min(until, unplanned);
 }
 
 void Card::before_run() {

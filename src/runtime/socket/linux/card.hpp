@@ -5,7 +5,9 @@
 // counted CPU it also waits for the work of the last, and meanwhile the card drops what its ring cannot hold.
 #pragma once
 
+#include "contract/doze.hpp"
 #include "runtime/socket/linux/fates.hpp"
+#include "runtime/socket/linux/noted_pages.hpp"
 
 namespace slowlight::runtime {
 
@@ -19,11 +21,16 @@ class Card {
   bool transmit(const library_frame& frame);
   void receive(const Arrival& arrival);
 
+  // Round each activation. See contract/doze.hpp.
+  void begin_activation();
+  void offer_to_doze();
+
   // Round each run of the kernel. A driver that polls sees packets without waiting for their interrupt.
   void before_run();
   void after_run();
 
   Fates fates;
+  NotedPages noted;
 
  private:
   // Hears of the last packet of each frame.
@@ -34,6 +41,9 @@ class Card {
     Card* card;
   };
 
+  class Gatherer;
+
+  TransmitPool::Buffer gather(Gatherer& rest, uint32_t skipped, uint32_t bytes, const library_frame& frame);
   bool is_for_another_host(uint32_t ip) const;
   void send(TransmitPool::Buffer buffer, uint32_t bytes, const library_frame& frame, bool is_last);
   void interrupt_for(VirtualTime event);
@@ -47,6 +57,7 @@ class Card {
   const uint32_t mtu_;
   const uint32_t hosts_, nics_;
   const HostId host_;
+  Doze* const doze_;          // null unless that is allowed
   bool has_waited_ = false;   // the interrupt that is due
   VirtualTime behind_since_;  // the last interrupt that did not have to
   Timer timer_ = Timer::calling<&Card::interrupt>(this);

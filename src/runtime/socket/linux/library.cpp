@@ -120,6 +120,15 @@ Library::Library(const KernelConfig& config, Card& card)
                   *totals = {sent.packets, sent.bytes};
                 },
             .discard = discard,
+            .copy_noted =
+                [](void* to, const void* from, unsigned long bytes) {
+                  library().card_.noted.copy(static_cast<uint8_t*>(to), static_cast<const uint8_t*>(from),
+                                             bytes);
+                },
+            .forget_noted =
+                [](const void* pages, unsigned long bytes) {
+                  library().card_.noted.forget(static_cast<const uint8_t*>(pages), bytes);
+                },
             .print =
                 [](const char* text, unsigned bytes) {
                   library().print({text, bytes});
@@ -171,11 +180,11 @@ void Library::finish_booting() {
     owe_for_kernel(instructions);  // it has none until its kernel has booted
 }
 
-bool Library::holds_unsent() {
+bool Library::ask(int (*library_kernel::*question)()) {
   return enter([&](library_kernel& kernel) {
-    const bool holds = kernel.holds_unsent() != 0;
+    const bool answer = (kernel.*question)() != 0;
     if (is_counted_) *kernel.instructions = 0;
-    return holds;
+    return answer;
   });
 }
 

@@ -77,8 +77,8 @@ class Library {
     return function(kernel_);
   }
 
-  // The runtime's own question, which it asks at horizons too. So it costs the host nothing.
-  bool holds_unsent();
+  // The runtime's own questions, which it asks at horizons too. So they cost the host nothing.
+  bool ask(int (*library_kernel::*question)());
 
   void run();
   library_kernel& kernel() { return kernel_; }

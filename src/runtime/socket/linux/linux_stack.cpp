@@ -149,7 +149,7 @@ Library& library() { return own_stack().library; }
 LinuxStack::LinuxStack(nic::Nic& nic, const KernelConfig& config)
     : library(config, card), card(nic, library, config.interrupt_delay) {}
 
-bool LinuxStack::holds_unsent() { return library.holds_unsent(); }
+bool LinuxStack::holds_unsent() { return library.ask(&library_kernel::holds_unsent); }
 
 void LinuxStack::fail_in_kernel(std::string_view what, const greg_t* registers) {
   library.fail(what, "",

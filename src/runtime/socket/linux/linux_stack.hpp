@@ -10,9 +10,9 @@ namespace slowlight::runtime {
 struct LinuxStack final : NetworkStack {
   LinuxStack(nic::Nic& nic, const KernelConfig& config);
 
-  void begin_activation() override {}
+  void begin_activation() override { card.begin_activation(); }
   void receive(const Arrival& arrival) override { card.receive(arrival); }
-  void end_activation() override {}
+  void end_activation() override { card.offer_to_doze(); }
   bool holds_unsent() override;
   long make_socket(int domain, int type, int protocol, File*& made) override;
   long ioctl(uint32_t request, uintptr_t argument) override;
@@ -20,6 +20,7 @@ struct LinuxStack final : NetworkStack {
   const Builtin* find_file(std::string_view path) override;
   void list_files(std::string_view path, Vector<char>& names, Vector<Listed>& entries) override;
   void interrupt(void* call) override { library.interrupt(*static_cast<library_call*>(call)); }
+  bool mend_fault_in_kernel(const void* address) override { return card.noted.reveal(address); }
   void fail_in_kernel(std::string_view what, const greg_t* registers) override;
 
   Library library;
