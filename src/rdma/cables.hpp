@@ -14,7 +14,7 @@ namespace slowlight::rdma {
 struct Addressee {
   uint32_t pair;
   uint8_t nic;
-  bool is_reply;  // or has a frame, and so is not quiet
+  enum Form : uint8_t { kFrame, kData, kAck } form;
 };
 
 // The headers of a long packet fit one cache line, but a reply may have many words.
@@ -65,9 +65,13 @@ void Cables::lay(std::span<const Arrival> arrivals, uint32_t nics, const auto& i
     *ends[arrival.nic]++ = &arrival;
     uint32_t& sender = senders[2 * arrival.nic + (arrival.bytes <= kHeadBytes)];
     if (std::exchange(sender, arrival.source.number) == arrival.source.number) continue;
-    addressees.push_back(
-        {arrival.brief != 0 ? brief::pair(arrival.brief) : likely_pair_of(arrival.body.head, arrival.bytes),
-         arrival.nic, arrival.brief == 0 || brief::is_ack(arrival.brief)});
+    if (arrival.brief == 0) {
+      addressees.push_back(
+          {likely_pair_of(arrival.body.head, arrival.bytes), arrival.nic, Addressee::kFrame});
+    } else {
+      addressees.push_back({brief::pair(arrival.brief), arrival.nic,
+                            brief::is_ack(arrival.brief) ? Addressee::kAck : Addressee::kData});
+    }
   }
   for (uint32_t nic = 0; nic < nics; ++nic) *ends[nic] = &kNeverComes;
 }

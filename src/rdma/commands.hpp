@@ -3,6 +3,7 @@
 
 #include <cstring>
 #include <optional>
+#include <span>
 
 #include "contract/rdma.hpp"
 #include "rdma/content.hpp"
@@ -32,6 +33,14 @@ struct Command {
     T fields;
     std::memcpy(static_cast<void*>(&fields), record.data(), sizeof fields);
     return fields;
+  }
+
+  // That it is about, or 0. Only for the frequent kinds.
+  uint32_t pair() const {
+    return kind == Kind::kSetPair       ? as<SetPair>().pair
+           : kind == Kind::kDestroyPair ? as<DestroyPair>().pair
+           : kind == Kind::kPostSend    ? as<PostSend>().pair
+                                        : purpose.pair;
   }
 
   template <class T>
@@ -67,6 +76,7 @@ class Commands {
 
   VirtualTime next() const { return whole_.empty() ? kNever : whole_.front().time; }
   Command pop() { return whole_.pop(); }
+  std::span<const Command> waiting() { return {whole_.begin(), whole_.end()}; }
 
   void serialize(auto& archive) { archive(whole_, carrying_, awaited_, last_); }
 

@@ -137,6 +137,13 @@ VirtualTime HostNics::last_activity() const {
   return last;
 }
 
+bool HostNics::take_commands(ByteView list) {
+  const size_t before = bus_.commands.waiting().size();
+  if (!bus_.commands.take(list, host_turn_, count_)) return false;
+  prefetch_for(bus_.commands.waiting().subspan(before));
+  return true;
+}
+
 bool HostNics::take_packet(VirtualTime start, Outgoing packet, ByteView bytes) {
   if (!host_turn_.covers(start) || (!of_sockets_.empty() && start < of_sockets_.back().first)) return false;
   packet.frame = bus_.common.frames.copy(bytes);

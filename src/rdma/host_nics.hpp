@@ -41,7 +41,7 @@ class HostNics {
   Queue<Pause>& pauses() { return bus_.pauses; }
 
   // False if they make no sense.
-  bool take_commands(ByteView list) { return bus_.commands.take(list, host_turn_, count_); }
+  bool take_commands(ByteView list);
   void forget_seals() { bus_.commands.forget_seals(); }
 
   // A packet of its sockets, which it began to send at `start`. False if that lies outside its turn.
@@ -63,6 +63,7 @@ class HostNics {
   void serialize(Decoder& archive);
 
  private:
+  void prefetch_for(std::span<const Command> commands);
   void run_nics(VirtualTime horizon, VirtualTime host_wake);
   void run_apart(VirtualTime from, VirtualTime until);
   [[gnu::noinline]] void run_in_order(VirtualTime time);

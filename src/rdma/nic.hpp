@@ -52,9 +52,10 @@ class alignas(64) Nic final : public Services {
   void visit(uint32_t id) override { touch(connection(id)); }
   void log(std::string_view name, double value) override;
 
-  // See HostNics::prefetch(). For its own work, and for an arrival.
+  // See HostNics::prefetch(). For its own work, for an arrival, and for a command.
   void prefetch(int step);
-  void prefetch(int step, uint32_t pair, bool is_reply);
+  void prefetch(int step, const Addressee& addressee);
+  void prefetch_whole(int step, uint32_t pair);
 
   // The bodies of the packets that wait are not saved with it.
   void for_each_waiting(const std::function<void(Outgoing&)>& visit);
@@ -133,6 +134,8 @@ class alignas(64) Nic final : public Services {
   }
   void prefetch(int step, Stream& stream);
   static void prefetch_steady(const Stream& stream) { prefetch_bytes(&stream.send_at, 3 * kCacheLineBytes); }
+  static void prefetch_for_hooks(Stream& stream);
+  void prefetch_connection(Stream& stream);
   void prefetch_own();
   void prefetch_device();
   void serialize_all_but_pairs(auto& archive);
@@ -219,6 +222,7 @@ class alignas(64) Nic final : public Services {
   bool is_steady_at(Stream& stream, VirtualTime time);
   void plan_steadily(Stream& stream, pacers& all);
   void restart_timeout(Stream& stream);
+  [[gnu::noinline]] VirtualTime drawn_deadline(Stream& stream);
   void send_steadily(Stream& stream, nic_device& device);
   bool take_ack_steadily(Stream& stream, const Arrival& arrival, nic_device& device);
   void survey_arriving(Pair& pair);
@@ -340,8 +344,8 @@ class alignas(64) Nic final : public Services {
   const Incoming* offered_ = nullptr;  // the data that it may accept,
   const Arrival* usual_ = nullptr;     // or the next middle packet of a write, which will be stored
   bool may_send_ = false;
-  uint8_t steady_lane_ = 0;
-  bool has_met_usual_ = false;  // under a law over RoCE, so that run_steadily() is worth a try
+  uint8_t steady_lane_ = 0, reply_lane_ = 0;  // the last of each
+  bool has_met_usual_ = false;                // under a law over RoCE, so that run_steadily() is worth a try
   const uint32_t address_ = nic_address(id_);
   uint32_t recent_key_ = 0;  // it is registered, unless it is 0
   Timer lone_timer_;         // one that is not in the heap, which spares a paced flow that

@@ -9,6 +9,13 @@ namespace {
 enum PrefetchStep { kHostsNics, kFirstLines, kWholeNics, kLists, kPairs, kConnections };
 static_assert(HostNics::kPrefetchSteps == kConnections + 1);
 
+template <size_t kLines>
+void prefetch_lines(const void* start) {
+#pragma GCC unroll 16
+  for (size_t line = 0; line < kLines; ++line)
+    prefetch_line(static_cast<const char*>(start) + line * kCacheLineBytes);
+}
+
 void prefetch_between(const void* begin, const void* end) {
   prefetch_bytes(begin, static_cast<const char*>(end) - static_cast<const char*>(begin));
   prefetch_line(static_cast<const char*>(end) - 1);
@@ -23,8 +30,7 @@ void HostNics::prefetch(int step, std::span<const Addressee> addressees, Virtual
   }
   if (step == kFirstLines) return;
   if (step == kLists) bus_.backlog.prefetch();
-  for (const Addressee& addressee : addressees)
-    nics_[addressee.nic].prefetch(step, addressee.pair, addressee.is_reply);
+  for (const Addressee& addressee : addressees) nics_[addressee.nic].prefetch(step, addressee);
 }
 
 void Nic::prefetch(int step) {
@@ -47,27 +53,63 @@ void Nic::prefetch(int step) {
   }
 }
 
-void Nic::prefetch_own() { prefetch_between(&bus_delay_, &lanes_); }
+void Nic::prefetch_own() { prefetch_lines<7>(&sending_); }
 
 void Nic::prefetch_device() {
   nic_device& device = transport_.device();
-  prefetch_between(&device.hop_count, device.in.words);
-  prefetch_between(&law_nic(&device)->pacers, &law_nic(&device)->reply_priority);
+  prefetch_lines<2>(&device.hop_count);
+  prefetch_lines<2>(&law_nic(&device)->ack_delay);
 }
 
-void Nic::prefetch(int step, uint32_t pair, bool is_reply) {
-  if (step == kWholeNics) return prefetch_own(), prefetch_line(&lanes_);
-  if (step == kLists) return pairs_.prefetch(pair);
-  Pair* found = pairs_.find(pair);
+void Nic::prefetch(int step, const Addressee& addressee) {
+  if (step == kWholeNics) return prefetch_own(), prefetch_line(&lanes_[reply_lane_]);
+  if (step == kLists) return pairs_.prefetch(addressee.pair);
+  Pair* found = pairs_.find(addressee.pair);
   if (!found) return;
-  if (step == kPairs)
-    return is_reply ? prefetch(kPairs, found->requests) : prefetch_bytes(found, 2 * kCacheLineBytes);
-  if (is_reply && found->requests.is_steady()) return;
-  prefetch_line(lanes_[found->lane].replies.begin());
+  Stream& stream = found->requests;
+  if (step == kPairs) {
+    if (!has_met_usual_ || addressee.form == Addressee::kFrame) return prefetch_for_hooks(stream);
+    return addressee.form == Addressee::kAck ? prefetch_steady(stream)
+                                             : prefetch_bytes(found, 2 * kCacheLineBytes);
+  }
+  if (addressee.form == Addressee::kAck && stream.is_steady()) return;
+  prefetch_line(lanes_[reply_lane_].replies.begin());
   bus_.backlog.prefetch(found->zeros_run);
-  if (found->quiet_until != kTimeZero) return;
+  if (addressee.form == Addressee::kData && found->quiet_until != kTimeZero) return;
+  if (!is_extended()) prefetch_for_hooks(stream);
   prefetch_device();
-  prefetch(kConnections, found->requests);
+  prefetch_line(streams_.data() + std::min<size_t>(stream.id, streams_.size()));
+  prefetch_line(stream.early_bits.begin());
+  prefetch_connection(stream);
+}
+
+// A pair's fields lie just before its requests.
+void Nic::prefetch_for_hooks(Stream& stream) {
+  prefetch_lines<8>(reinterpret_cast<char*>(&stream) - sizeof(PairFields));
+}
+
+void Nic::prefetch_connection(Stream& stream) {
+  if (!stream.is_known) return;
+  prefetch_lines<8>(&transport_.connection_at(stream.place));
+  if (stream.sent >= stream.usual_until && !stream.messages.empty())
+    prefetch_between(stream.messages.begin(), &stream.messages.front().pieces);
+}
+
+// A host's commands come in bursts, and each is for a pair that has long been left alone.
+void HostNics::prefetch_for(std::span<const Command> commands) {
+  constexpr size_t kCommandsMax = 128;
+  for (const int step : {kLists, kPairs}) {
+    for (uint32_t last = 0;
+         const Command& command : commands.first(std::min(commands.size(), kCommandsMax))) {
+      const uint32_t pair = command.pair();
+      if (std::exchange(last, pair) != pair) nics_[command.nic].prefetch_whole(step, pair);
+    }
+  }
+}
+
+void Nic::prefetch_whole(int step, uint32_t pair) {
+  if (step == kLists) return pairs_.prefetch(pair);
+  if (const Pair* found = pairs_.find(pair)) prefetch_lines<sizeof(Pair) / kCacheLineBytes>(found);
 }
 
 // For the two turns after the next.
@@ -78,17 +120,10 @@ void Nic::prefetch_line_ahead(Lane& lane) {
 }
 
 void Nic::prefetch(int step, Stream& stream) {
-  if (step == kPairs) {
-    if (transport_.format().may_be_steady) return prefetch_steady(stream);
-    // A pair's fields lie just before its requests.
-    return prefetch_bytes(reinterpret_cast<char*>(&stream) - sizeof(PairFields), 6 * kCacheLineBytes);
-  }
-  if (stream.is_steady() || !stream.is_known) return;
-  const char* connection = reinterpret_cast<char*>(&transport_.connection_at(stream.place));
-#pragma GCC unroll 8
-  for (size_t line = 0; line < 8; ++line) prefetch_line(connection + line * kCacheLineBytes);
-  if (stream.sent >= stream.usual_until && !stream.messages.empty())
-    prefetch_between(stream.messages.begin(), &stream.messages.front().pieces);
+  if (step == kPairs)
+    return has_met_usual_ && transport_.format().may_be_steady ? prefetch_steady(stream)
+                                                               : prefetch_for_hooks(stream);
+  if (!stream.is_steady()) prefetch_connection(stream);
 }
 
 }  // namespace slowlight::rdma

@@ -261,7 +261,7 @@ void Nic::queue_reply(const Pair& pair, const nic_packet& packet, const Header& 
   Envelope envelope = envelope_for(pair, packet);
   if (packet.priority != contract::tos_priority(envelope.tos))
     envelope.tos = packet.priority << 5 | (envelope.tos & contract::kEcnMask);
-  const uint32_t lane = reply_lane(pair, packet);
+  const uint32_t lane = reply_lane_ = reply_lane(pair, packet);
   Outgoing& reply = lanes_[lane].replies.push(build(pair.peer, envelope, header, {}));
   reply.is_stamped = packet.flags & NIC_STAMPED;
   if (reply.is_timed)

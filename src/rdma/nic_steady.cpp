@@ -34,8 +34,8 @@ bool Nic::begin_steady(Stream& stream) {
   if (stream.is_held() || stream.timeouts != 0 || stream.refusals != 0 || pair.settings.is_unreliable ||
       pair.lane == kInnerLane || !(own.flow.window >= INT32_MAX) || !law_knows_path(&seen) ||
       seen.path != stream.path || (path != stream.path && stream.path != NIC_PATHS) ||
-      reliable.next != stream.sent || reliable.acked != stream.acked || reliable.has_timed_out ||
-      ack_every == 0 || ack_every > UINT16_MAX)
+      reliable.next != stream.sent || reliable.acked != stream.acked || ack_every == 0 ||
+      ack_every > UINT16_MAX)
     return false;
   const auto bytes = static_cast<uint16_t>(pair.payload_bytes + brief::kDataOverheadBytes);
   stream.steady = {.until = until,
@@ -57,7 +57,8 @@ bool Nic::begin_steady(Stream& stream) {
                                                     pair.settings.send_psn, pair.first_path + path)},
                    .ack_every = static_cast<uint16_t>(ack_every),
                    .lane = pair.lane,
-                   .timeout = pair.settings.timeout};
+                   .timeout = pair.settings.timeout,
+                   .has_timed_out = reliable.has_timed_out};
   return true;
 }
 
@@ -92,10 +93,18 @@ inline void Nic::plan_steadily(Stream& stream, pacers& all) {
   stream.send_at = latest(time, now_);
 }
 
+VirtualTime Nic::drawn_deadline(Stream& stream) {
+  nic_connection& seen = transport_.connection_at(stream.place);
+  transport_.device().now = to_ps(now_);
+  return std::clamp(time_from_ps(gbn_deadline(&delivery_of(seen).reliable, &transport_.device(), &seen)),
+                    now_, kNever);
+}
+
 // As gbn_deadline(), or never if no acknowledgement is due.
 inline void Nic::restart_timeout(Stream& stream) {
   const std::optional<Duration> timeout = timeout_for(stream.steady.timeout);
   stream.timer_at = timeout && stream.acked < stream.steady.asked ? now_ + *timeout : kNever;
+  if (stream.steady.has_timed_out && stream.timer_at != kNever) stream.timer_at = drawn_deadline(stream);
   arm(stream, kTimer, stream.timer_at);
 }
 

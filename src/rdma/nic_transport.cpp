@@ -95,9 +95,10 @@ void Nic::call(Hook hook, Stream& stream) {
   read_times(stream, seen);
   if (!built_in)  // those have none
     device_timer_at_ = connections_ == 0 ? kNever : std::clamp(time_from_ps(device.timer_at), now_, kNever);
-  if (seen.extra_bytes == 0) return;
+  if (seen.extra_bytes == stream.extra_bytes) return;
   transport_.fit_connection(stream.id);
   stream.place = transport_.place_of(stream.id);
+  stream.extra_bytes = transport_.connection_at(stream.place).extra_bytes;
 }
 
 void Nic::introduce(Stream& stream) {

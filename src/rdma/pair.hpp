@@ -70,6 +70,7 @@ struct Steady {
   Departure pattern{};  // packet 0, as if it were usual and left at time 0
   uint16_t ack_every = 0;
   uint8_t lane = 0, timeout = 0;
+  bool has_timed_out = false;
 };
 
 struct StreamFields {
@@ -95,6 +96,7 @@ struct StreamFields {
   VirtualTime resume_at = kNever;  // while the peer is not ready
   VirtualTime query_at = kNever;   // see Nic::await_response()
   uint32_t place = 0;              // of its connection in the transport's memory, while it is known
+  uint32_t extra_bytes = 0;        // that it has asked for there
   uint8_t timeouts = 0, refusals = 0, queries = 0;  // since the last progress
   Status given_up{};                                // see Nic::give_up()
 

@@ -67,3 +67,8 @@ def test_a_host_that_slept_through_fetches_may_write_there(lab):
     were_sent = [row.split()[0] for row in quick.text(0).splitlines()[:-1]]
     assert were_sent == sorted(were_sent, reverse=True) and set(were_sent) == {"0", "1"}
     assert (quick.text(0), quick.digest) == (general.text(0), general.digest)
+
+
+def test_zeros_replace_what_a_host_has_written_into_untouched_memory(lab):
+    settings = experiment(program(0, TEST_GUESTS / "rdma_cases", "overwritten_zeros"), host={"rdma": {}})
+    assert lab.run(settings).text(0) == "right\n"

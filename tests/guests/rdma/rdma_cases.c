@@ -211,6 +211,25 @@ static void late_writes(void) {
   }
 }
 
+// Zeros land in untouched memory, into which the program writes meanwhile: ahead of them, and behind them.
+static void overwritten_zeros(void) {
+  char* const source = memory;
+  const uint32_t source_key = region->lkey;
+  for (int delay_us = 5; delay_us < 10; ++delay_us) {
+    make_memory(MAP_PRIVATE);
+    struct ibv_sge piece = {(uintptr_t)source, kHalf, source_key};
+    struct ibv_send_wr write = {.sg_list = &piece,
+                                .num_sge = 1,
+                                .opcode = IBV_WR_RDMA_WRITE,
+                                .send_flags = IBV_SEND_SIGNALED,
+                                .wr.rdma = {(uintptr_t)memory, region->rkey}},
+                       *refused;
+    MUST(!ibv_post_send(near, &write, &refused) && !usleep(delay_us));
+    memory[0] = memory[kHalf - 1] = 1;
+    MUST(!await() && memory[0] == 1 && memory[kHalf - 1] == 0);
+  }
+}
+
 // One end's key goes while a message is under way.
 static void deregistering(void) {
   for (int way = 0; way < 6; ++way) {
@@ -334,6 +353,7 @@ int main(int count, char** words) {
   CASE(sparse)
   CASE(first_writes)
   CASE(late_writes)
+  CASE(overwritten_zeros)
   CASE(fork_safety)
   CASE(deregistering)
   CASE(unmapping)
