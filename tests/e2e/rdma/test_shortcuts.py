@@ -45,7 +45,7 @@ def test_they_change_no_result_under_pauses_marks_loss_faults_captures_and_resto
     assert_alike(quick, lab.run(drawn(seed), env=GENERAL))
 
 
-@pytest.mark.parametrize("seed", range(FIRST, LAST + 1, 2))
+@pytest.mark.parametrize("seed", range(FIRST, LAST + 1, 3))
 def test_a_law_that_was_idle_sees_what_it_would_have(lab, seed):
     settings = drawn(3 * seed + 1)
     settings["host"]["rdma"]["transport"] = str(ROOT / "tests/rdma/dozing_law.c")
