@@ -237,7 +237,7 @@ bool AddressSpace::has_real_room() const {
 }
 
 void AddressSpace::leave_if_crowding() const {
-  if (mappings_.size() + view_cuts_ + 2 * made_.windows + seams_ >= kSharingMappingsMax)
+  if (mappings_.size() + view_cuts_ + made_.real_cuts() + seams_ >= kSharingMappingsMax)
     link::take_own_process();
 }
 

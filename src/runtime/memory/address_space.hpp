@@ -97,6 +97,20 @@ struct Mapping {
   }
 };
 
+// What is shown of a space's made mappings, at most.
+struct MadeWindows {
+  static constexpr uint64_t kBlockBytes = 32 << 10;
+
+  // Returns the window to show for a fault.
+  Region add(uint64_t address, Region& dropped);
+  size_t real_cuts() const { return bytes_shown == 0 ? 0 : 2 * (blocks.size() + pages.size()); }
+
+  std::array<uint64_t, 3> blocks{};  // their addresses, or 0
+  std::array<uint64_t, 24> pages{};
+  uint32_t blocks_added = 0, pages_added = 0;
+  uint64_t bytes_shown = 0;  // ever
+};
+
 // Addresses and sizes are whole pages. Results are 0 or a negated errno. Methods that change memory are for
 // the real process that the space belongs to.
 class AddressSpace : public ListNode<> {
@@ -211,12 +225,7 @@ class AddressSpace : public ListNode<> {
   uint32_t seams_ =
       0;  // at most this many more, where a mapping has joined two that the real kernel keeps apart
   uint64_t last_restored_ = 0;
-  struct {
-    uint32_t windows = 0;     // that are shown, at most
-    uint64_t bytes = 0;       // of those
-    Region last{};            // the one that was shown last
-    uint64_t bytes_ever = 0;  // that were shown
-  } made_;
+  MadeWindows made_;
   bool has_stray_fs_base_ = false, is_ordered_ = false;
   bool is_behind_ = false;  // some file
   Vector<Mapping> mappings_;

@@ -1,7 +1,7 @@
 // The part of AddressSpace that shows a guest a long list of flows, of which there is no file.
 //
-// Such a mapping is really PROT_NONE. A guest's fault fills a window of it from the worker, and all windows
-// are dropped when there are too many. Only a guest's own fault drops any, so memory that the runtime has
+// Such a mapping is really PROT_NONE. A guest's fault fills a window of it from the worker, and the oldest
+// window is dropped. Only a guest's own fault drops any, so memory that the runtime has
 // checked stays for as long as it runs. Whatever else is done to the mapping, such as a call that reads it or
 // an mprotect, has the worker write the file. No guest can tell.
 #include "runtime/fs/node_file.hpp"
@@ -10,34 +10,43 @@
 namespace slowlight::runtime {
 namespace {
 
-// A search by halving needs a page for each step, so this is some three times what a player works with.
-constexpr uint64_t kShownBytesMax = 192 << 10;
-// Windows double up to this while a guest reads straight on.
-constexpr uint64_t kWindowBytesMax = 64 << 10;
 // A guest that has been shown its list so many times over reads it in no order, and gets a file.
 constexpr uint64_t kPassesMax = 16;
 
 }  // namespace
 
+// A player reads on through a few blocks, and searches by halving, which takes a page for each step. So the
+// first fault in a block shows one page, and the next all of it, as does any in the block after a shown one.
+Region MadeWindows::add(uint64_t address, Region& dropped) {
+  const uint64_t block = address & -kBlockBytes;
+  const bool is_near = std::ranges::count(blocks, block - kBlockBytes) != 0 ||
+                       std::ranges::any_of(pages, [&](uint64_t page) { return page - block < kBlockBytes; });
+  const Region window = is_near ? Region{block, kBlockBytes} : Region{page_floor(address), kPageBytes};
+  for (uint64_t& page : pages) {
+    if (page - window.offset < window.bytes) page = 0;
+  }
+  uint64_t& slot = is_near ? blocks[blocks_added++ % blocks.size()] : pages[pages_added++ % pages.size()];
+  dropped = {std::exchange(slot, window.offset), window.bytes};
+  bytes_shown += window.bytes;
+  return window;
+}
+
 void AddressSpace::show_made(uint64_t address) {
   const Mapping& whole = *find(address);
   if (!whole.is_made) return;
-  if (made_.bytes_ever > kPassesMax * node_of(whole.file)->size + kShownBytesMax) return store_made();
-  address = page_floor(address);
-  const uint64_t ahead = address == made_.last.end() ? std::min(2 * made_.last.bytes, kWindowBytesMax) : 0;
-  const Mapping window = whole.part(address, address + std::max(ahead, kPageBytes), whole.protection);
-  if (made_.bytes + window.bytes() > kShownBytesMax) {
-    for (const Mapping& mapping : mappings_) {
-      if (mapping.is_made) hide_view(mapping);
-    }
-    made_.windows = made_.bytes = 0;
-  }
-  ++made_.windows;
-  made_.bytes += window.bytes();
-  made_.bytes_ever += window.bytes();
-  made_.last = {window.begin, window.bytes()};
+  if (made_.bytes_shown / kPassesMax > node_of(whole.file)->size + MadeWindows::kBlockBytes)
+    return store_made();
+  Region dropped{};
+  const Region window = made_.add(address, dropped);
   leave_if_crowding();
-  map_window(window);
+  const auto for_each_part = [&](Region region, void (*act)(const Mapping&)) {
+    for (const Mapping& mapping : mappings().subspan(first_ending_after(region.offset))) {
+      if (mapping.begin >= region.end()) break;
+      if (mapping.is_made) act(mapping.part(std::max(region.offset, mapping.begin), region.end(), PROT_READ));
+    }
+  };
+  for_each_part(dropped, hide_view);
+  for_each_part(window, map_window);
 }
 
 // All at once, so that neighbours stay alike.
