@@ -88,7 +88,19 @@ Number TableReader::number(size_t column, auto... options) const {
   return value;
 }
 
-int64_t TableReader::integer(size_t column) const { return number<int64_t>(column); }
+// std::from_chars looks out for overflow at each digit.
+int64_t TableReader::integer(size_t column) const {
+  const std::string_view cell = cells_[column];
+  uint64_t value = 0;
+  bool is_plain = cell.size() - 1 < std::numeric_limits<int64_t>::digits10;
+  for (const char letter : cell) {
+    const auto digit = static_cast<uint8_t>(letter - '0');
+    is_plain &= digit < 10;
+    value = value * 10 + digit;
+  }
+  return is_plain ? static_cast<int64_t>(value) : number<int64_t>(column);
+}
+
 uint64_t TableReader::hex(size_t column) const { return number<uint64_t>(column, 16); }
 double TableReader::real(size_t column) const { return number<double>(column); }
 

@@ -108,7 +108,8 @@ void read_flows(const Record& record, size_t part, size_t parts,
     blocks.read(block, buffer, id, take);
 }
 
-void read_all_flows(const Record& record, const std::function<void(const FlowRow&)>& take) {
+void read_all_flows(const Record& record, const std::function<void(std::span<const FlowRow>)>& take,
+                    const std::function<void()>& on_error) {
   constexpr size_t kBlocksAhead = 8;
   const Blocks blocks(record);
   struct Ahead {
@@ -116,8 +117,9 @@ void read_all_flows(const Record& record, const std::function<void(const FlowRow
     std::vector<FlowRow> rows;  // none if anything is amiss
     Aside reading;
   };
-  std::vector<Ahead> ahead(std::min(kBlocksAhead, blocks.count));
+  std::vector<Ahead> ahead(kBlocksAhead + 1);
   const auto read_ahead = [&](size_t block) {
+    if (block >= blocks.count) return;
     Ahead& own = ahead[block % ahead.size()];
     own.reading.start([&own, &blocks, block] {
       own.rows.clear();
@@ -129,18 +131,24 @@ void read_all_flows(const Record& record, const std::function<void(const FlowRow
       }
     });
   };
-  for (size_t block = 0; block < ahead.size(); ++block) read_ahead(block);
+  for (size_t block = 0; block < kBlocksAhead; ++block) read_ahead(block);
   std::optional<int64_t> id = 0;
-  for (size_t block = 0; block < blocks.count; ++block) {
-    Ahead& own = ahead[block % ahead.size()];
-    own.reading.join();
-    if (own.rows.empty() || own.rows.front().id != id) {
-      blocks.read(block, own.buffer, id, take);  // which names the row
-    } else {
-      std::ranges::for_each(own.rows, std::cref(take));
-      id = own.rows.back().id + 1;
+  try {
+    for (size_t block = 0; block < blocks.count; ++block) {
+      Ahead& own = ahead[block % ahead.size()];
+      own.reading.join();
+      if (own.rows.empty() || own.rows.front().id != id) {  // This names the row.
+        own.rows.clear();
+        blocks.read(block, own.buffer, id, [&](const FlowRow& row) { own.rows.push_back(row); });
+      }
+      if (!own.rows.empty()) id = own.rows.back().id + 1;
+      take(own.rows);
+      read_ahead(block + kBlocksAhead);
     }
-    if (block + ahead.size() < blocks.count) read_ahead(block + ahead.size());
+    take({});
+  } catch (const std::exception&) {
+    on_error();
+    throw;
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <cmath>
 #include <functional>
+#include <span>
 
 #include "verify/record.hpp"
 
@@ -37,7 +38,9 @@ size_t flow_parts(const Record& record);
 void read_flows(const Record& record, size_t part, size_t parts,
                 const std::function<void(const FlowRow&)>& take);
 
-// The same for the whole table, which other threads read ahead.
-void read_all_flows(const Record& record, const std::function<void(const FlowRow&)>& take);
+// The same for the whole table, which other threads read ahead. `take` gets many rows at a time, and at last
+// none. They stay until its next call has returned or, if this throws, until `on_error` has.
+void read_all_flows(const Record& record, const std::function<void(std::span<const FlowRow>)>& take,
+                    const std::function<void()>& on_error);
 
 }  // namespace slowlight::verify

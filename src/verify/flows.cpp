@@ -89,13 +89,26 @@ class Flows {
   // A reply is the row after its request, which its receiver reports.
   void take_in_order(Jobs& jobs, bool has_replies) {
     int64_t ideal_done_ns = 0;
-    read_all_flows(record_, [&](const FlowRow& flow) {
-      Wait wait = jobs.take(flow);
-      if (has_replies && flow.kind == "reply" && !wait.is_in_job && flow.bytes != 0)
-        wait.earliest_ns = ideal_done_ns;
-      ideal_done_ns = flow.start_ns + flow.ideal_ns;
-      take(flow, wait);
-    });
+    std::vector<Wait> waits, counted;
+    Aside counting;  // of the rows before
+    const auto take_rows = [&](std::span<const FlowRow> flows) {
+      waits.clear();
+      for (const FlowRow& flow : flows) {
+        __builtin_prefetch(
+            flows[std::min(waits.size() + 16, flows.size() - 1)].kind.data());  // another core read it
+        Wait& wait = waits.emplace_back(jobs.take(flow));
+        if (has_replies && flow.kind == "reply" && !wait.is_in_job && flow.bytes != 0)
+          wait.earliest_ns = ideal_done_ns;
+        ideal_done_ns = flow.start_ns + flow.ideal_ns;
+      }
+      counting.join();
+      if (flows.empty()) return;
+      counted.swap(waits);
+      counting.start([this, flows, own = counted.data()] {
+        for (size_t row = 0; row < flows.size(); ++row) take(flows[row], own[row]);
+      });
+    };
+    read_all_flows(record_, take_rows, [&] { counting.join(); });
   }
 
   // Does nothing, and returns false, if anything is amiss. Reading the table in order then tells where.

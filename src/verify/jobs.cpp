@@ -1,5 +1,7 @@
 #include "verify/jobs.hpp"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <span>
 
@@ -169,6 +171,26 @@ int64_t Jobs::all_carried_ns(const Job& job) const {
   return std::ranges::max(done_ns);
 }
 
+void Jobs::book_uses() {
+  booking_.join();
+  // The pages that the next flows will take are made meanwhile too. It only hastens, so it may fail.
+  const std::span room = std::span(past_.data(), past_.capacity()).subspan(past_.size());
+  const std::span next = room.first(std::min(room.size(), 2 * uses_.size()));
+  booking_.start([uses = std::make_shared<std::vector<Use>>(uses_), mtu = mtu_, next] {
+    madvise(reinterpret_cast<void*>(reinterpret_cast<uintptr_t>(next.data()) & -4096), next.size_bytes(),
+            MADV_POPULATE_WRITE);
+    for (const Use& use : *uses) {
+      const int64_t wire_bytes = wire_bytes_of(use.bytes, mtu);
+      for (const uint64_t way : {2 * use.source_link, 2 * use.destination_link + 1}) {
+        Way& link = use.job->ways[way];
+        link.flows.push_back({use.from_ns, wire_bytes});
+        link.latency_ns = std::min(link.latency_ns, use.latency_ns);
+      }
+    }
+  });
+  uses_.clear();
+}
+
 Wait Jobs::take(const FlowRow& flow) {
   if (!row_ || row_->integer(0) != flow.id) return Wait::none(flow);
   const TableReader& row = *row_;
@@ -177,7 +199,6 @@ Wait Jobs::take(const FlowRow& flow) {
   if (found == jobs_.end()) found = jobs_.try_emplace(std::string(flow.kind)).first;
   Job& job = found->second;
   const int64_t earliest_ns = row.integer(4), latency_ns = row.integer(5);
-  const int64_t wire_bytes = wire_bytes_of(flow.bytes, mtu_);
   Past own{.id = flow.id,
            .done_ns = flow.done_ns,
            .earliest_ns = earliest_ns,
@@ -193,12 +214,9 @@ Wait Jobs::take(const FlowRow& flow) {
   job.finished += flow.done_ns != kNoEnd ? 1 : 0;
   job.start_ns = std::min(job.start_ns, flow.start_ns);
   job.add_end(own, flow.start_ns + flow.ideal_ns);
-  for (const uint64_t way : {2 * flow.source_link, 2 * flow.destination_link + 1}) {
-    if (flow.is_inside()) break;
-    Way& link = job.ways[way];
-    link.flows.push_back({own.earliest_ns, wire_bytes});
-    link.latency_ns = std::min(link.latency_ns, latency_ns);
-  }
+  if (!flow.is_inside())
+    uses_.push_back({&job, flow.source_link, flow.destination_link, own.earliest_ns, flow.bytes, latency_ns});
+  if (uses_.size() == kFlowsWorthAThread) book_uses();
   if (!row_->next()) row_.reset();
   return wait;
 }
@@ -288,7 +306,9 @@ void Jobs::check_rounds() const {
 
 size_t Jobs::check() {
   if (row_) row_->expect(false, "flows.csv has no such flow, or it is out of order");
+  book_uses();
   check_links();
+  booking_.join();
   take_trace_ends();
   const json& summary = record_.summary.json;
   const json& claimed = summary.at("jobs");

@@ -6,6 +6,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "base/side_by_side.hpp"
 #include "base/table_reader.hpp"
 #include "verify/flow_table.hpp"
 #include "verify/record.hpp"
@@ -79,13 +80,21 @@ class Jobs {
     int64_t flows = 0, finished = 0;
     int64_t start_ns = kNoEnd, done_ns = 0, ideal_done_ns = 0;
     Past last;  // the first of its flows, or of its trace's ends, to be done then
-    std::unordered_map<uint64_t, Way> ways;  // twice the host, and one more for what it receives
+    alignas(64) std::unordered_map<uint64_t, Way> ways;  // twice the host, and one more for what it receives
   };
 
   virtual void put_in_order(std::vector<Backlog>& flows) const;
   virtual void check_rounds() const;
 
  private:
+  // Of its two hosts' links, by a flow.
+  struct Use {
+    Job* job = nullptr;
+    uint64_t source_link = 0, destination_link = 0;
+    int64_t from_ns = 0, bytes = 0, latency_ns = 0;
+  };
+
+  void book_uses();
   static Link link_in(const TableReader& row, size_t column);  // from its `after` on
   std::optional<const char*> fault_in_link(const Past& own) const;
   void take_trace_ends();
@@ -106,6 +115,8 @@ class Jobs {
   std::optional<TableReader> row_;  // at the next flow that is in a job; none after the last
   std::vector<Past> past_;          // of those before it
   std::map<std::string, Job, std::less<>> jobs_;
+  std::vector<Use> uses_;  // that are yet to be booked
+  Aside booking_;          // alone changes the jobs' ways
 };
 
 }  // namespace slowlight::verify

@@ -3,6 +3,7 @@
 #include <thread>
 #include <unordered_map>
 
+#include "base/side_by_side.hpp"
 #include "verify/checks.hpp"
 #include "verify/faults.hpp"
 
@@ -33,28 +34,25 @@ int64_t count_sampled(const Record& record) {
     int64_t from, to;
   };
   std::vector<Share> shares;
+  int64_t packets = 0;
   for (uint64_t host = 0; host < record.hosts.size(); ++host) {
     if (record.hosts[host].sent >
         bytes_in(record.host_rate_bps(host), record.end_ps() + 1000) + std::ssize(record.links_of(host)))
       throw BadRecord("h{} cannot have sent {} packets", host, record.hosts[host].sent);
+    packets += record.hosts[host].sent;
     const int64_t end = record.first_seq + record.hosts[host].sent;
     for (int64_t from = record.first_seq; from < end; from += kShareMax)
       shares.push_back({host, from, std::min(from + kShareMax, end)});
   }
-  std::atomic<size_t> next = 0;
   std::atomic<int64_t> total = 0;
-  const auto count_some = [&] {
-    for (size_t index = 0; (index = next++) < shares.size();) {
-      const auto [host, from, to] = shares[index];
-      int64_t found = 0;
-      for (int64_t seq = from; seq < to; ++seq) found += is_sampled(host << 32 | (seq & UINT32_MAX)) ? 1 : 0;
-      total += found;
-    }
+  const auto count_share = [&](size_t index) {
+    const auto [host, from, to] = shares[index];
+    int64_t found = 0;
+    for (int64_t seq = from; seq < to; ++seq) found += is_sampled(host << 32 | (seq & UINT32_MAX)) ? 1 : 0;
+    total += found;
   };
-  std::vector<std::jthread> helpers;
-  while (helpers.size() + 1 < std::thread::hardware_concurrency()) helpers.emplace_back(count_some);
-  count_some();
-  helpers.clear();
+  side_by_side(shares.size(), count_share,
+               std::min<size_t>(packets / kShareMax, std::thread::hardware_concurrency()));
   return total;
 }
 
