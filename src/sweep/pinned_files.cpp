@@ -100,16 +100,26 @@ void PinnedFiles::pin_launch_files(const LoadedExperiment& loaded) {
 }
 
 std::optional<std::string> PinnedFiles::first_change(const Identity& done, const Path& folder,
-                                                     const LoadedExperiment& loaded) const {
+                                                     const LoadedExperiment& loaded) {
   FilePolicy policy = loaded.policy(hidden_);
-  const auto files = loaded.open_files(policy, blobs_.folder());
   const bool went_up = std::ranges::any_of(
       done.read, [](const auto& read) { return read.first.find(" ./") != std::string::npos; });
   const Path then =
       went_up ? launch_folder_of(folder).value_or(policy.experiment_folder) : policy.experiment_folder;
-  if (then == policy.experiment_folder) return done.first_change(loaded.experiment, *files, then, *files);
-  policy.launch_folder = then;
-  return done.first_change(loaded.experiment, *files, then, *loaded.open_files(policy, blobs_.folder()));
+  // Most of a sweep's runs read the same, and the files stay as they were at its launch.
+  const BlobId inquiry =
+      blob_id(encode(policy) + encode(done.read) + encode(done.model) + encode(loaded.experiment.programs) +
+              encode(loaded.experiment.host) + then.native());
+  if (!loaded.stored && unchanged_.contains(inquiry)) return std::nullopt;
+  const auto files = loaded.open_files(policy, blobs_.folder());
+  std::unique_ptr<FileStore> moved;
+  if (then != policy.experiment_folder) {
+    policy.launch_folder = then;
+    moved = loaded.open_files(policy, blobs_.folder());
+  }
+  auto change = done.first_change(loaded.experiment, *files, then, moved ? *moved : *files);
+  if (!change && !loaded.stored) unchanged_.insert(inquiry);
+  return change;
 }
 
 // Its guests may yet read any of them. A program that was found by its name may lie elsewhere today.

@@ -35,7 +35,7 @@ class PinnedFiles final : private InputFiles {
 
   // A file that the run `done`, in `folder`, read, and that a run of `loaded` would see differently.
   std::optional<std::string> first_change(const Identity& done, const Path& folder,
-                                          const LoadedExperiment& loaded) const;
+                                          const LoadedExperiment& loaded);
 
  private:
   std::string answer(const std::string& question, const Lookup& lookup) override;
@@ -47,6 +47,7 @@ class PinnedFiles final : private InputFiles {
   std::shared_ptr<Originals> originals_;
   std::map<std::string, bool> naming_words_;  // whether each names anything, by folder and word
   std::set<BlobId> launches_pinned_;
+  std::set<BlobId> unchanged_;  // all that a first_change() went by, if it found none
 
   std::mutex mutex_;  // guards the next
   std::map<std::string, BlobId> answers_;

@@ -3,12 +3,12 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <asio/packaged_task.hpp>
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <fstream>
 #include <future>
 
+#include "base/side_by_side.hpp"
 #include "cluster/cluster.hpp"
 #include "cluster/dispatcher.hpp"
 #include "cluster/monitor/launch_watch.hpp"
@@ -32,6 +32,8 @@ constexpr const char* kReport = "report.html";
 
 // The thread that reads runs for the report gives way to those that keep the workers busy.
 constexpr int kReaderNiceness = 19;
+// Runs that took less are read side by side. The others may each need much memory, and use many threads.
+constexpr double kLightRunCpuSeconds = 10;
 
 class Sweep {
  public:
@@ -67,9 +69,13 @@ class Sweep {
   void run(uint32_t workers_each) {
     if (is_new_ || pending_.empty()) table();
     asio::post(reader_, [] { setpriority(PRIO_PROCESS, gettid(), kReaderNiceness); });
+    std::vector<std::packaged_task<ReportedRun()>> light;
     for (const auto& [index, run] : begun_) {
-      if (run.is_complete) read_for_report(index);
+      if (run.is_complete) run.is_light ? light.push_back(reading_of(index)) : read_for_report(index);
     }
+    asio::post(reader_, [all = std::move(light)]() mutable {
+      side_by_side(all.size(), [&](size_t index) { all[index](); });
+    });
     done_ = sweep_.count - pending_.size();
     std::fprintf(stderr, "%zu runs, of which %zu are already complete\n", sweep_.count, done_);
     if (pending_.empty()) return;
@@ -160,6 +166,7 @@ class Sweep {
     std::string folder;
     bool is_complete = false;
     std::string reason;
+    bool is_light = false;
   };
 
   // The earlier one stays until a run begins, since the machines may yet be refused.
@@ -254,13 +261,18 @@ class Sweep {
   }
 
   const Begun& note(size_t index, const Combination& run, const nlohmann::json& summary) {
-    return begun_[index] = {run.name, summary.value("status", "") == "complete", summary.value("reason", "")};
+    return begun_[index] = {run.name, summary.value("status", "") == "complete", summary.value("reason", ""),
+                            summary.value("cpu_s", 0.0) < kLightRunCpuSeconds};
+  }
+
+  std::packaged_task<ReportedRun()> reading_of(size_t index) {
+    std::packaged_task read([folder = output_ / begun_.at(index).folder] { return read_run(folder); });
+    reported_[index] = read.get_future();
+    return read;
   }
 
   void read_for_report(size_t index) {
-    reported_[index] =
-        asio::post(reader_, std::packaged_task<ReportedRun()>(
-                                [folder = output_ / begun_.at(index).folder] { return read_run(folder); }));
+    asio::post(reader_, [read = reading_of(index)]() mutable { read(); });
   }
 
   Combination combination(size_t index) const {
