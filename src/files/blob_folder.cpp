@@ -113,6 +113,11 @@ void BlobFolder::put_as(std::string_view name, ByteView bytes, mode_t mode) cons
   }
 }
 
+void BlobFolder::start_flushing(BlobId blob) const {
+  if (const Fd file{open(path(blob).c_str(), O_RDONLY | O_CLOEXEC)})
+    sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+}
+
 void BlobFolder::make_durable(const std::vector<BlobId>& blobs) const {
   if (blobs.empty()) return;
   const auto sync = [](const Path& path) {

@@ -58,6 +58,10 @@ class BlobFolder {
   // Likewise for a file whose name says in some other way what it holds.
   void put_as(std::string_view name, ByteView bytes, mode_t mode = 0600) const;
 
+  // For one that guests will map: writing out a page then visits every mapping, which takes seconds for
+  // 65,536 hosts' program.
+  void start_flushing(BlobId blob) const;
+
   // Returns once these blobs would survive a power cut.
   void make_durable(const std::vector<BlobId>& blobs) const;
 

@@ -46,7 +46,7 @@ bool FileCache::obtain(BlobId blob) {
   const auto take = [&](std::optional<Bytes> bytes) {
     if (blobs_.holds(blob)) return is_here = true;  // by a worker that shares the folder
     if (!bytes || blob_id(*bytes) != blob) bytes = download(blob, source_);
-    if (bytes) blobs_.put(*bytes);
+    if (bytes) blobs_.start_flushing(blobs_.put(*bytes));
     return is_here = bytes.has_value();
   };
   nearer_ ? nearer_(blob, take) : void(take(std::nullopt));

@@ -62,10 +62,10 @@ DerivedFiles::Stamp::Stamp(const struct stat& status)
 
 void DerivedFiles::change(const std::string& name, const auto& action) {
   const std::string path = folder_.native() + '/' + name;  // a Path would be cut into its parts
-  Fd file(open(ShortPath(path).c_str(), O_WRONLY | O_CLOEXEC));
+  const auto create = [&] { return open(ShortPath(path).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666); };
+  Fd file(create());
   if (!file) {
     make_parents(path);
-    const auto create = [&] { return open(ShortPath(path).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666); };
     file = Fd(static_cast<int>(with_room(path, create)));
   }
   struct stat status {};
@@ -159,6 +159,9 @@ void DerivedFiles::remove(const std::string& name) {
     take_tree(entries_, name);
     take_tree(unlisted_, name);
   }
+  if (struct stat status{};
+      lstat(ShortPath(folder_.native() + '/' + name).c_str(), &status) < 0 && errno == ENOENT)
+    return;
   std::error_code error;
   fs::remove_all(ShortPath(folder_ / name).path(), error);
   expect_success(error, folder_ / name);
@@ -227,7 +230,11 @@ bool DerivedFiles::is_synced_whole() const {
 void DerivedFiles::start_flushing() {
   std::vector<std::string> paths;
   std::unique_lock lock(mutex_);
-  if (is_synced_whole()) return;
+  if (is_synced_whole()) {
+    lock.unlock();
+    if (const Fd folder{open(folder_.c_str(), O_RDONLY | O_CLOEXEC)}) syncfs(folder.get());
+    return;
+  }
   for (const auto& [name, entry] : entries_) paths.push_back(folder_.native() + '/' + name);
   lock.unlock();
   const auto flush = [&](size_t index) {

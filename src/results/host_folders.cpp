@@ -26,7 +26,7 @@ std::string name_of(HostId host, const std::string& path) {
 
 // A guest's link may lead anywhere, and no honest operation goes through one.
 void refuse_links(const Path& root, const std::string& name, bool may_be_one) {
-  const std::string path = (root / name).native() + (may_be_one ? "" : "/");
+  const std::string path = fmt::format("{}/{}{}", root.native(), name, may_be_one ? "" : "/");
   for (size_t end = path.find('/', path.size() - name.size());
        (end = path.find('/', end + 1)) != path.npos;) {
     struct stat status {};
@@ -91,7 +91,9 @@ void apply_below(DerivedFiles& files, const std::string& prefix, std::span<const
     } else if (op.kind == FileOp::Kind::kResize && op.offset > 0) {
       files.resize(prefix + name, op.offset);
     } else if (op.kind == FileOp::Kind::kCreate) {
-      files.create(prefix + name, {});
+      const bool is_written = ops.size() > 1 && is_write(ops[1]) && !ops[1].data.empty() &&
+                              ops[1].host == op.host && ops[1].path == op.path;
+      is_written ? files.remove(prefix + name) : files.create(prefix + name, {});
     } else if (op.kind == FileOp::Kind::kFolder) {
       files.make_folder(prefix + name);
     } else if (op.kind == FileOp::Kind::kMode) {
@@ -224,6 +226,18 @@ void HostFolders::add_epoch(const CommittedEpoch& epoch) {
     next_ = HostId(host->first + 1);
   }
   apply(due);
+}
+
+void for_each_host_file(const OutputContext& context, std::string_view name,
+                        const std::function<void(HostId, const Path& folder, const Bytes& text)>& visit) {
+  const size_t hosts = context.topology.hosts();
+  const auto read = [&](size_t host) {
+    const std::string folder = fmt::format("{}/hosts/h{}/", context.files.folder().native(), host);
+    const std::string file = folder + std::string(name);
+    if (struct stat status{}; lstat(file.c_str(), &status) == 0 && S_ISREG(status.st_mode))
+      visit(HostId(host), folder, read_file(file));
+  };
+  side_by_side(hosts, read, std::min(busy_threads(), hosts / kHostsPerShare));
 }
 
 void HostFolders::catch_up() {

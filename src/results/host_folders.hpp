@@ -35,6 +35,10 @@ class HostFolders : public Output {
   HostId next_ = 0;  // in turn
 };
 
+// Once the folders are complete: visits each host that has a regular file of this name, on several threads.
+void for_each_host_file(const OutputContext& context, std::string_view name,
+                        const std::function<void(HostId, const Path& folder, const Bytes& text)>& visit);
+
 // Applies the operations in order, below `root`. Throws Error for a path that leaves its host's folder.
 void apply_file_ops(const Path& root, std::span<const FileOp> ops);
 

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/guest_paths.hpp"
+#include "results/host_folders.hpp"
 #include "results/measurements.hpp"
 #include "results/table_file.hpp"
 
@@ -147,25 +148,24 @@ bool Loads::have_all_reported(const Path& folder, std::span<const uint32_t> plac
 }
 
 std::optional<std::string> Loads::read_reports() {
-  std::optional<std::string> warning;
   const auto players = players_of(context().experiment);
-  for (HostId id = 0; id < hosts_.size(); ++id) {
-    const Path file = context().files.folder() / "hosts" / fmt::format("h{}", id) / kCarriedFile;
-    if (!is_regular_file(symlink_status(file)) || is_empty(file)) continue;
+  std::vector<uint8_t> is_bad(hosts_.size());
+  for_each_host_file(context(), kCarriedFile, [&](HostId id, const Path& folder, const Bytes& text) {
+    if (text.empty()) return;
     Host& host = hosts_[id];
-    const auto rows = sum_of_rows(read_file(file), host.run_goodput);
+    const auto rows = sum_of_rows(text, host.run_goodput);
     host.reported_by_some = rows.value_or(Report{}).in_period;
-    if (rows && have_all_reported(file.parent_path(), players[id]))
-      host.take_report(rows->in_period, rows->in_run);
+    if (rows && have_all_reported(folder, players[id])) host.take_report(rows->in_period, rows->in_run);
     if (rows && !host.reported)
-      host.in_datagrams = reported_in_datagrams(file.parent_path(), players[id], host.run_goodput);
-    if (rows || warning) continue;
-    warning = fmt::format(
-        "The carried load ignores h{}'s {}. Write only whole numbers, one on each line and with no header, "
-        "that add up to no more than the {} bytes that the host received.",
-        id, kCarriedFile, host.run_goodput);
-  }
-  return warning;
+      host.in_datagrams = reported_in_datagrams(folder, players[id], host.run_goodput);
+    is_bad[id] = rows ? 0 : 1;
+  });
+  const size_t id = std::ranges::find(is_bad, 1) - is_bad.begin();
+  if (id == hosts_.size()) return std::nullopt;
+  return fmt::format(
+      "The carried load ignores h{}'s {}. Write only whole numbers, one on each line and with no header, "
+      "that add up to no more than the {} bytes that the host received.",
+      id, kCarriedFile, hosts_[id].run_goodput);
 }
 
 bool Loads::is_in_doubt() const {

@@ -4,6 +4,7 @@
 
 #include "base/guest_paths.hpp"
 #include "base/trim.hpp"
+#include "results/host_folders.hpp"
 #include "results/table_file.hpp"
 
 namespace slowlight {
@@ -56,12 +57,13 @@ void count_writers(const Path& folder, ProgramCounters::Counts& counts) {
 
 ProgramCounters::ProgramCounters(const OutputContext& context) : hosts_(context.topology.hosts()) {
   TableFile table(context.files, kProgramCounterTableName, "host,name,value");
+  std::vector<std::optional<Counts>> written(hosts_.size(), Counts());
+  for_each_host_file(context, kCountersFile, [&](HostId host, const Path& folder, const Bytes& text) {
+    if ((written[host] = counts_in(text))) count_writers(folder, *written[host]);
+  });
   for (HostId host = 0; host < hosts_.size(); ++host) {
-    const Path file = context.files.folder() / "hosts" / fmt::format("h{}", host) / kCountersFile;
-    if (!is_regular_file(symlink_status(file))) continue;
-    if (auto counts = counts_in(read_file(file)); counts && can_take(*counts)) {
+    if (std::optional<Counts>& counts = written[host]; counts && can_take(*counts)) {
       hosts_[host] = std::move(*counts);
-      count_writers(file.parent_path(), hosts_[host]);
     } else if (!warning_) {
       warning_ = fmt::format(
           "The counters ignore h{}'s {}. Write rows such as timeouts,3: up to 40 letters, digits and _, and "

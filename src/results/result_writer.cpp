@@ -181,15 +181,19 @@ JobProgress ResultWriter::job_progress() const {
   return {static_cast<float>(flows_->share_done(end_)), static_cast<float>(epochs_wall_s_)};
 }
 
+void ResultWriter::complete_host_folders() {
+  host_folders_.catch_up();
+  if (!std::exchange(is_flushing_, true)) flushing_.start([this] { files_.start_flushing(); });
+}
+
 void ResultWriter::finish(RunState::Status status) {
   if (std::exchange(is_finished_, true)) return;
   if (status == RunState::Status::kComplete) std::ranges::for_each(all_, &Output::note_complete);
   complete_host_folders();  // first, since the flows' table looks at them
-  const auto step = [&](size_t index) {
-    index == 0 ? files_.start_flushing() : all_[index - 1]->finish(end_);
-  };
-  side_by_side(all_.size() + 1, step, kLongOutputs + 1);
+  side_by_side(
+      all_.size(), [&](size_t index) { all_[index]->finish(end_); }, kLongOutputs);
   files_.write_list();
+  flushing_.join();
   files_.make_durable();  // a summary that says "complete" must not outlive its tables in a power cut
 }
 

@@ -6,6 +6,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "base/side_by_side.hpp"
 #include "results/audit.hpp"
 #include "results/counters.hpp"
 #include "results/flow_results.hpp"
@@ -34,7 +35,7 @@ class ResultWriter {
   std::optional<std::string> find_damaged(bool if_in_doubt) const;
 
   // The hosts' folders may otherwise lag behind the epochs.
-  void complete_host_folders() { host_folders_.catch_up(); }
+  void complete_host_folders();
 
   // As FlowResults::count_down_in().
   void count_down_in(std::atomic<uint64_t>& flows_left) {
@@ -82,6 +83,8 @@ class ResultWriter {
   VirtualTime end_;
   double epochs_wall_s_ = 0;
   std::vector<uint64_t> recovered_in_epochs_;  // one entry a recovery
+  bool is_flushing_ = false;
+  Aside flushing_;  // of the hosts' folders, beside all that remains to be done
 };
 
 // Changes the status and the reason in a folder's summary.json, durably. A run that goes on again loses the
