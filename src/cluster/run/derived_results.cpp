@@ -108,8 +108,7 @@ Identity DerivedResults::identity() const {
   History read = history_;
   read.epochs = {Manifest{}};
   Pins& pins = read.epochs.back().pins;
-  for (const Manifest& manifest : history_.epochs)
-    pins.insert(pins.end(), manifest.pins.begin(), manifest.pins.end());
+  history_.epochs.add_pins_to(pins);
   if (failure_) pins.insert(pins.end(), failed_pins_.begin(), failed_pins_.end());
   const VirtualTime last = failure_.value_or(history_.end() - Duration{1});
   std::erase_if(pins, [&](const Pin& pin) { return !file_asks_.was_asked_by(last, pin.question, pin.path); });

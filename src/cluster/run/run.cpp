@@ -305,7 +305,7 @@ bool Run::is_ready_for_standby() {
         [this, is_due, policy = contents_.policy()] {
           folder_.check_in_place();
           const auto failures = store_reserve(folder_.ledger(), policy, is_due);
-          for (const std::string& name : folder_.ledger().list("")) {
+          for (const std::string& name : folder_.ledger().list_others("")) {
             if (name.ends_with(kUnreadFile)) folder_.mark().note_written(name);
           }
           if (!failures.empty()) throw Error("{}", failures.front());

@@ -46,6 +46,8 @@ class ReadableDisk {
 
   // In no order. Empty if there is no such folder. The root is "".
   virtual std::vector<std::string> list(const std::string& folder) = 0;
+  // The same, but it may lack epochs' manifests and segments, of which a long run has very many.
+  virtual std::vector<std::string> list_others(const std::string& folder) { return list(folder); }
 
   std::optional<Bytes> read_whole(const std::string& name) { return read(name, 0, kWholeFile); }
 

@@ -169,6 +169,10 @@ std::vector<std::string> JoinedFiles::list_all(const std::string& folder) {
   return names;
 }
 
+std::vector<std::string> JoinedFiles::list_unjoined(const std::string& folder) {
+  return look_at(folder.empty() ? "" : folder + '/');
+}
+
 bool JoinedFiles::is_joined(const std::string& name) {
   const auto member = member_named(name);
   return member && read_joined(name, *member);

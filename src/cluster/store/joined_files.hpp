@@ -27,6 +27,7 @@ class JoinedFiles {
 
   std::optional<Bytes> read_any(const std::string& name, uint64_t offset, uint64_t bytes_max);
   std::vector<std::string> list_all(const std::string& folder);
+  std::vector<std::string> list_unjoined(const std::string& folder);
   bool is_joined(const std::string& name);
   // Takes it out of every joined file.
   void take_out(const std::string& name);
@@ -103,6 +104,7 @@ class Joining : public Plain, public JoinedFiles {
     return read_any(name, offset, bytes_max);
   }
   std::vector<std::string> list(const std::string& folder) override { return list_all(folder); }
+  std::vector<std::string> list_others(const std::string& folder) override { return list_unjoined(folder); }
   bool rename(const std::string& from, const std::string& to) override {
     if (is_joined(to)) return false;
     separate(from);

@@ -99,6 +99,51 @@ void bridge_gap(ReadableDisk& ledger, History& history, const Manifest& next) {
   history.epochs.back().stands_for = next.previous;
 }
 
+History read_history(ReadableDisk& ledger, RunRecord run, bool reads_segments) {
+  History history{.run = std::move(run)};
+  std::map<EpochNumber, std::vector<Candidate>> candidates;
+  const std::vector<std::string> names = ledger.list("");
+  const auto damaged_record = read_candidates(ledger, names, history, candidates);
+  std::set<uint64_t> strays;  // by identity
+  uint32_t latest_record = 0;
+  std::vector<EpochNumber> epochs;
+  for (const std::string& name : names) {
+    if (name.ends_with(".manifest")) epochs.push_back(std::strtoul(name.c_str(), nullptr, 10));
+  }
+  for (const auto& [epoch, rivals] : candidates) epochs.push_back(epoch);
+  std::ranges::sort(epochs);
+  epochs.erase(std::unique(epochs.begin(), epochs.end()), epochs.end());
+  for (const EpochNumber epoch : epochs) {
+    if (!history.epochs.empty() && history.epochs.back().ending) break;
+    std::vector<Candidate> rivals = std::move(candidates[epoch]);
+    candidates.erase(epoch);
+    if (auto manifest = load_manifest(ledger, epoch)) rivals.push_back({std::move(*manifest)});
+    const bool after_gap = epoch > history.epochs.size();
+    const auto next = std::ranges::find_if(rivals, [&](const Candidate& each) {
+      if (!after_gap) return each.manifest.previous == history.head();
+      return !strays.contains(each.manifest.previous) && may_follow_gap(ledger, history, each.manifest);
+    });
+    for (auto other = rivals.begin(); other != rivals.end(); ++other) {
+      if (other != next) strays.insert(other->manifest.identity());
+    }
+    if (next == rivals.end()) continue;
+    if (after_gap) bridge_gap(ledger, history, next->manifest);
+    const bool is_spliced = epoch > 0 && !history.epochs.back().joins(next->manifest);
+    if (is_spliced || (damaged_record && next->record <= *damaged_record)) history.unproven.insert(epoch);
+    if (next->model && next->record >= latest_record) {
+      latest_record = next->record;
+      history.model = *next->model;
+    }
+    history.incarnations = std::max(history.incarnations, next->manifest.incarnation.number);
+    if (reads_segments && !load_segments(ledger, next->manifest)) history.unproven.insert(epoch);
+    history.epochs.push_back(std::move(next->manifest));
+    if (!strays.empty()) strays.erase(history.head());
+  }
+  if (const auto used = numbered(names, ".incarnation"); !used.empty())
+    history.incarnations = std::max(history.incarnations, used.rbegin()->first);
+  return history;
+}
+
 }  // namespace
 
 void set_record_aside(Disk& ledger, const std::string& name) {
@@ -111,7 +156,7 @@ void set_record_aside(Disk& ledger, const std::string& name) {
 
 std::vector<Manifest> load_manifests_set_aside(ReadableDisk& ledger) {
   std::vector<Manifest> manifests;
-  for (const std::string& name : ledger.list("")) {
+  for (const std::string& name : ledger.list_others("")) {
     if (!name.ends_with(kAsideSuffix)) continue;
     if (name.find(kReplacedSuffix) == name.npos) {
       if (auto manifest = load_record<Manifest>(ledger, name)) manifests.push_back(std::move(*manifest));
@@ -214,50 +259,14 @@ void store_replacements(Disk& ledger, uint32_t number, std::span<const Manifest>
 
 void commit_replacements(Disk& ledger, uint32_t incarnation, std::span<const Manifest> replacements) {
   store_replacements(ledger, incarnation, replacements, kModel);
-  for (const auto& [number, name] : numbered(ledger.list(""), kReplacedSuffix)) {
+  for (const auto& [number, name] : numbered(ledger.list_others(""), kReplacedSuffix)) {
     if (!load_record<ReplacedRecord>(ledger, name)) ledger.remove(name);
   }
   ledger.sync("");
 }
 
 History load_manifests(ReadableDisk& ledger, RunRecord run) {
-  History history{.run = std::move(run)};
-  std::map<EpochNumber, std::vector<Candidate>> candidates;
-  const std::vector<std::string> names = ledger.list("");
-  const auto damaged_record = read_candidates(ledger, names, history, candidates);
-  std::set<uint64_t> strays;  // by identity
-  uint32_t latest_record = 0;
-  std::set<EpochNumber> epochs;
-  for (const auto& [epoch, name] : numbered(names, ".manifest")) epochs.insert(epochs.end(), epoch);
-  for (const auto& [epoch, rivals] : candidates) epochs.insert(epoch);
-  for (const EpochNumber epoch : epochs) {
-    if (!history.epochs.empty() && history.epochs.back().ending) break;
-    std::vector<Candidate> rivals = std::move(candidates[epoch]);
-    candidates.erase(epoch);
-    if (auto manifest = load_manifest(ledger, epoch)) rivals.push_back({std::move(*manifest)});
-    const bool after_gap = epoch > history.epochs.size();
-    const auto next = std::ranges::find_if(rivals, [&](const Candidate& each) {
-      if (!after_gap) return each.manifest.previous == history.head();
-      return !strays.contains(each.manifest.previous) && may_follow_gap(ledger, history, each.manifest);
-    });
-    for (auto other = rivals.begin(); other != rivals.end(); ++other) {
-      if (other != next) strays.insert(other->manifest.identity());
-    }
-    if (next == rivals.end()) continue;
-    if (after_gap) bridge_gap(ledger, history, next->manifest);
-    const bool is_spliced = epoch > 0 && !history.epochs.back().joins(next->manifest);
-    if (is_spliced || (damaged_record && next->record <= *damaged_record)) history.unproven.insert(epoch);
-    if (next->model && next->record >= latest_record) {
-      latest_record = next->record;
-      history.model = *next->model;
-    }
-    history.incarnations = std::max(history.incarnations, next->manifest.incarnation.number);
-    history.epochs.push_back(std::move(next->manifest));
-    if (!strays.empty()) strays.erase(history.head());
-  }
-  if (const auto used = numbered(names, ".incarnation"); !used.empty())
-    history.incarnations = std::max(history.incarnations, used.rbegin()->first);
-  return history;
+  return read_history(ledger, std::move(run), /*reads_segments=*/false);
 }
 
 std::optional<History> load_manifests(ReadableDisk& ledger) {
@@ -266,11 +275,7 @@ std::optional<History> load_manifests(ReadableDisk& ledger) {
 }
 
 History survey_history(ReadableDisk& ledger, RunRecord run) {
-  History history = load_manifests(ledger, std::move(run));
-  for (const Manifest& manifest : history.epochs) {
-    if (!load_segments(ledger, manifest)) history.unproven.insert(manifest.epoch);
-  }
-  return history;
+  return read_history(ledger, std::move(run), /*reads_segments=*/true);
 }
 
 std::optional<History> survey_history(ReadableDisk& ledger) {
@@ -344,7 +349,7 @@ void remove_strays(Disk& ledger, const History& history) {
     if (const auto original = load_manifest(ledger, manifest.epoch))
       committed.insert(segments_file(*original));
   }
-  for (const std::string& name : ledger.list("")) {
+  for (const std::string& name : history.is_complete() ? ledger.list("") : ledger.list_others("")) {
     const bool is_unused = history.is_complete() && name.ends_with(".segments") && !committed.contains(name);
     if (is_unused || NewFile::is_unfinished(name)) ledger.remove(name);
   }

@@ -1,5 +1,7 @@
 #include "cluster/store/manifest.hpp"
 
+#include <algorithm>
+
 #include "base/compress.hpp"
 #include "base/model.hpp"
 #include "cluster/store/stored.hpp"
@@ -38,7 +40,10 @@ const Manifest& Epochs::find(size_t epoch, Block& block) const {
 }
 
 Manifest& Epochs::emplace_back(Manifest manifest) {
-  if (last_.size() == kPerBlock) packed_.push_back(pack(std::exchange(last_, {})));
+  if (last_.size() == kPerBlock) {
+    has_pins_.push_back(std::ranges::any_of(last_, [](const Manifest& each) { return !each.pins.empty(); }));
+    packed_.push_back(pack(std::exchange(last_, {})));
+  }
   return last_.emplace_back(std::move(manifest));
 }
 
@@ -47,6 +52,7 @@ void Epochs::replace(const Manifest& manifest) {
   if (block >= packed_.size()) return void(last_.at(manifest.epoch - packed_.size() * kPerBlock) = manifest);
   std::vector<Manifest> manifests = unpack(*packed_[block]);
   manifests[manifest.epoch % kPerBlock] = manifest;
+  if (!manifest.pins.empty()) has_pins_[block] = true;
   packed_[block] = pack(std::move(manifests));
 }
 
@@ -55,14 +61,26 @@ void Epochs::keep_first(size_t count) {
   const size_t blocks = count == 0 ? 0 : (count - 1) / kPerBlock;
   if (blocks < packed_.size()) last_ = unpack(*packed_[blocks]);
   packed_.resize(blocks);
+  has_pins_.resize(blocks);
   last_.resize(count - blocks * kPerBlock);
+}
+
+void Epochs::add_pins_to(Pins& pins) const {
+  const auto add = [&](const std::vector<Manifest>& manifests) {
+    for (const Manifest& manifest : manifests)
+      pins.insert(pins.end(), manifest.pins.begin(), manifest.pins.end());
+  };
+  for (size_t block = 0; block < packed_.size(); ++block) {
+    if (has_pins_[block]) add(unpack(*packed_[block]));
+  }
+  add(last_);
 }
 
 uint64_t Manifest::identity() const { return stands_for != 0 ? stands_for : checksum(encode(*this)); }
 
 Pins History::pins() const {
   Pins all = run.pins;
-  for (const Manifest& manifest : epochs) all.insert(all.end(), manifest.pins.begin(), manifest.pins.end());
+  epochs.add_pins_to(all);
   return all;
 }
 

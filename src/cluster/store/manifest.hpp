@@ -180,6 +180,9 @@ class Epochs {
   void replace(const Manifest& manifest);  // of its epoch
   void keep_first(size_t count);
 
+  // Of all epochs, in order.
+  void add_pins_to(Pins& pins) const;
+
  private:
   static constexpr size_t kPerBlock = 128;
 
@@ -187,6 +190,7 @@ class Epochs {
   const Manifest& find(size_t epoch, Block& block) const;
 
   std::vector<std::shared_ptr<const Bytes>> packed_;
+  std::vector<bool> has_pins_;  // by block. Few of a long run's have.
   std::vector<Manifest> last_;  // empty only if there are none
 };
 
