@@ -13,6 +13,7 @@
 #include <cstdint>
 
 #include "base/drop_reason.hpp"
+#include "base/host_clock.hpp"
 #include "base/ids.hpp"
 #include "base/rate.hpp"
 #include "base/time.hpp"
@@ -133,7 +134,7 @@ struct HostConfig {
   uint32_t host_count;  // in the experiment
   uint64_t seed;
   uint32_t mtu;
-  Duration uptime;  // what CLOCK_MONOTONIC shows at time zero
+  Duration uptime;  // what CLOCK_MONOTONIC shows at time zero, without the clock's offset
   Duration call_cost;
   CpuSettings cpu;
   Duration rdma_poll_cost;  // 0 if it has no RDMA devices
@@ -161,6 +162,7 @@ struct HostConfig {
   Duration pcie_delay{};    // to its RDMA NICs
   uint32_t huge_pages = 0;  // of kGuestHugePageBytes
   bool has_ipv6 = false;
+  HostClock clock;
 
   bool has_route(uint32_t from, uint32_t to) const { return from == to || (reaches[from] >> to & 1) != 0; }
   bool has(NicId nic) const { return host_of(nic) < host_count && index_of(nic) < nics; }

@@ -178,6 +178,8 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
   } else {
     read_model_settings(section, topology, demand, costs, net);
   }
+  const Duration boot_time = settings.kernel ? contract::KernelConfig::kBootTime : 0s;
+  settings.clock = read_clock_range(section, settings.uptime - boot_time);
   // Linux refills the queue once in an interrupt.
   const Duration refill_time = settings.kernel ? settings.kernel->interrupt_delay : 0ns;
   net.nic_queue_bytes =
@@ -232,7 +234,7 @@ void check_override(const Setting& entry) {
   }
   entry.allow_keys({"hosts", "cpu", "cores", "instruction_cost", "free_until", "call_cost", "packet_cost",
                     "byte_cost", "nic_queue", "socket_buffer", "poll_backoff", "watchdog", "tcp", "stack",
-                    "linux", "nic_owner", "huge_pages"});
+                    "linux", "nic_owner", "huge_pages", "clock_offset", "clock_drift"});
 }
 
 // Hosts, by the numbers of the layers that apply to them. The section itself is layer 0.
@@ -268,11 +270,11 @@ const HostSettings& HostSettings::of(HostId host) const {
 HostSettings read_host_settings(const Setting& section, const Topology& topology, Duration round_trip,
                                 const Path& folder) {
   section.allow_keys(
-      {"uptime",       "cpu",       "cores",       "instruction_cost", "free_until", "call_cost",
-       "packet_cost",  "byte_cost", "tx_delay",    "rx_delay",         "nic_queue",  "socket_buffer",
-       "poll_backoff", "watchdog",  "per_process", "first_seq",        "tcp",        "stack",
-       "linux",        "rdma",      "nics",        "internal_rate",    "nic_owner",  "huge_pages",
-       "ipv6",         "overrides"});
+      {"uptime",       "cpu",          "cores",       "instruction_cost", "free_until", "call_cost",
+       "packet_cost",  "byte_cost",    "tx_delay",    "rx_delay",         "nic_queue",  "socket_buffer",
+       "poll_backoff", "watchdog",     "per_process", "first_seq",        "tcp",        "stack",
+       "linux",        "rdma",         "nics",        "internal_rate",    "nic_owner",  "huge_pages",
+       "ipv6",         "clock_offset", "clock_drift", "overrides"});
   std::vector<Setting> layers = section["overrides"].items();
   const bool cpus_differ = std::ranges::any_of(layers, [](const Setting& layer) {
     return layer.is_map() && std::ranges::count(layer.entries(), "cpu", &Setting::key) != 0;

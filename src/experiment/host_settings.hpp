@@ -6,6 +6,7 @@
 #include "contract/cpu_settings.hpp"
 #include "contract/net_settings.hpp"
 #include "contract/port.hpp"
+#include "experiment/host_clocks.hpp"
 #include "experiment/linux_settings.hpp"
 #include "experiment/rdma_settings.hpp"
 #include "topology/topology.hpp"
@@ -24,6 +25,7 @@ struct HostSettings {
   uint32_t huge_pages = 0;
   contract::NicOwner nic_owner = contract::NicOwner::kStack;
   bool has_ipv6 = false;  // the same for all hosts
+  ClockRange clock;
   contract::CpuSettings cpu;
   contract::NetSettings net;            // its two delays include an RDMA NIC's bus
   std::optional<LinuxSettings> kernel;  // if the stack is Linux's
@@ -37,7 +39,7 @@ struct HostSettings {
 
   void serialize(auto& archive) {
     archive(uptime, call_cost, poll_backoff, watchdog, per_process, first_seq, cpu, net, kernel, rdma, others,
-            hosts, huge_pages, nic_owner, has_ipv6);
+            hosts, huge_pages, nic_owner, has_ipv6, clock);
   }
 };
 

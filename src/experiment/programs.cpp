@@ -136,14 +136,7 @@ ExpectedEnd read_expected_end(const Setting& expect) {
 
 // One time, or EARLIEST..LATEST.
 std::pair<VirtualTime, VirtualTime> read_start(const Setting& start) {
-  const std::string text = start.or_default("0s").text();
-  const size_t dots = text.find("..");
-  if (dots == text.npos) return {start.time(), start.time()};
-  const VirtualTime earliest = start.rewrite(trim(std::string_view(text).substr(0, dots))).time();
-  const VirtualTime latest = start.rewrite(trim(std::string_view(text).substr(dots + 2))).time();
-  start.rewrite(text);
-  if (latest < earliest) start.fail("is {}, which ends before it begins.\nPut the earlier time first.", text);
-  return {earliest, latest};
+  return start.or_default("0s").range([&] { return start.time(); });
 }
 
 // In whole nanoseconds after the earliest.

@@ -15,6 +15,7 @@
 #include "base/file.hpp"
 #include "base/ids.hpp"
 #include "base/rate.hpp"
+#include "base/trim.hpp"
 #include "experiment/formats/data_file.hpp"
 #include "experiment/input_files.hpp"
 
@@ -70,6 +71,20 @@ class Setting {
   VirtualTime time() const { return kTimeZero + duration(); }
   uint64_t bytes(uint64_t min, uint64_t max) const;
   Rate rate() const;
+
+  // One value, or LEAST..MOST. While `read` is called, this setting holds the one end.
+  auto range(const auto& read) const {
+    const std::string whole = text();
+    const size_t dots = whole.find("..");
+    if (dots == std::string::npos) return std::pair(read(), read());
+    rewrite(trim(std::string_view(whole).substr(0, dots)));
+    const auto least = read();
+    rewrite(trim(std::string_view(whole).substr(dots + 2)));
+    const auto most = read();
+    rewrite(whole);
+    if (most < least) fail("is {}, which ends before it begins.\nPut the lower end first.", whole);
+    return std::pair(least, most);
+  }
 
   // `all`, 7, h7, 0-63, or a list of these. Ascending, without repeats.
   std::vector<HostId> hosts(uint32_t host_count) const;

@@ -80,18 +80,22 @@ void Stack::take_delayed(void* stack, const DelayLine::Item& item) {
 }
 
 [[gnu::hot]] Outcome Stack::deliver(const Inbound& packet, const Arrival& arrival, Verdict as_raw) {
-  Verdict verdict = DropReason::kPortClosed;
+  Verdict verdict;
   if (packet.ip().protocol == kProtocolUdp) {
     verdict = datagrams_.receive_udp(packet);
   } else if (packet.ip().protocol == kProtocolTcp) {
     verdict = receive_tcp(packet, arrival);
     if (!verdict) return {.is_in_stream = true};
-  } else if (packet.ip().protocol == icmp_of(packet.ip())) {
-    verdict = datagrams_.receive_icmp(packet);
-  } else if (as_raw == DropReason::kPortClosed) {
-    datagrams_.refuse(packet, Datagrams::Lack::kProtocol);
+  } else {
+    verdict = receive_other(packet, as_raw);
   }
   return {verdict == DropReason::kPortClosed ? as_raw : verdict};
+}
+
+[[gnu::noinline]] Verdict Stack::receive_other(const Inbound& packet, Verdict as_raw) {
+  if (packet.ip().protocol == icmp_of(packet.ip())) return datagrams_.receive_icmp(packet);
+  if (as_raw == DropReason::kPortClosed) datagrams_.refuse(packet, Datagrams::Lack::kProtocol);
+  return DropReason::kPortClosed;
 }
 
 // Kept apart, or the whole of TCP would be flattened into the path of a datagram.

@@ -52,6 +52,7 @@ class Stack {
   void receive_joined(const Inbound& packet, const Arrival& arrival);
   void receive_unusual(const Inbound& packet, const Arrival& arrival);
   Outcome deliver(const Inbound& packet, const Arrival& arrival, Verdict as_raw);
+  Verdict receive_other(const Inbound& packet, Verdict as_raw);
   Verdict receive_tcp(const Inbound& packet, const Arrival& arrival);
   void settle(const Inbound& packet, const Arrival& arrival, Outcome outcome);
 

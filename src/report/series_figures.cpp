@@ -107,17 +107,35 @@ class SeriesSet {
   bool has_more_ = false;
 };
 
-// From a run's beginning to its `stop`, on its programs' CLOCK_MONOTONIC.
+// From a run's beginning to its `stop`, on a host's CLOCK_MONOTONIC.
 struct Clock {
-  double from_ns, to_ns;
+  double from_ns, to_ns, speed = 1;
 };
 
-Clock clock_of(const verify::Settings& settings) {
-  const auto ns_of = [&](const char* key) {
-    return static_cast<double>(settings.time_ps(key).value_or(0)) / 1000;
-  };
-  return {ns_of("host.uptime"), ns_of("host.uptime") + ns_of("stop")};
-}
+class SeriesClocks {
+ public:
+  SeriesClocks(const Path& folder, const verify::Settings& settings) {
+    const auto ns_of = [&](const char* key) {
+      return static_cast<double>(settings.time_ps(key).value_or(0)) / 1000;
+    };
+    const double uptime_ns = ns_of("host.uptime"), stop_ns = ns_of("stop");
+    true_ = {uptime_ns, uptime_ns + stop_ns};
+    if (!exists(folder / "host_clocks.csv")) return;
+    for (TableReader row(folder / "host_clocks.csv", "host,offset_ns,drift_ppb"); row.next();) {
+      const double from_ns = uptime_ns + row.real(1), speed = 1 + row.real(2) / 1e9;
+      own_[row.integer(0)] = {from_ns, from_ns + stop_ns * speed, speed};
+    }
+  }
+
+  // A NIC keeps virtual time.
+  Clock of(int64_t host, std::string_view file) const {
+    return file == kSeriesFiles[0] && own_.contains(host) ? own_.at(host) : true_;
+  }
+
+ private:
+  Clock true_{};
+  std::map<int64_t, Clock> own_;
+};
 
 // Returns why it is no point.
 std::optional<std::string> read_row(const Row& row, const std::string& host, Clock clock, SeriesSet& series) {
@@ -130,7 +148,7 @@ std::optional<std::string> read_row(const Row& row, const std::string& host, Clo
   const size_t colon = row[1].find(':');
   series.add(row[1].substr(0, colon),
              colon == row[1].npos ? host : fmt::format("{} {}", host, row[1].substr(colon + 1)),
-             {*ns - clock.from_ns, *value});
+             {(*ns - clock.from_ns) / clock.speed, *value});
   return std::nullopt;
 }
 
@@ -200,13 +218,13 @@ void read_tcp(const Path& folder, SeriesSet& series, const FlowSpan* flow = null
 
 void add_series_figures(const Path& folder, const verify::Settings& settings, const json& summary,
                         json& figures) {
-  const Clock clock = clock_of(settings);
+  const SeriesClocks clocks(folder, settings);
   SeriesSet series;
   read_tcp(folder, series);
   std::vector<std::string> warnings;
   for (int host = 0; host < summary.at("hosts"); ++host) {
     for (const char* file : kSeriesFiles) {
-      if (auto warning = read_log(folder, fmt::format("h{}", host), file, clock, series))
+      if (auto warning = read_log(folder, fmt::format("h{}", host), file, clocks.of(host, file), series))
         warnings.push_back(std::move(*warning));
     }
   }
@@ -224,6 +242,7 @@ void add_series_figures(const Path& folder, const verify::Settings& settings, co
 }
 
 json series_around(const Path& folder, const verify::Settings& settings, const FlowSpan& flow) {
+  const SeriesClocks clocks(folder, settings);
   SeriesSet series;
   read_tcp(folder, series, &flow);
   for (const bool is_own : {true, false}) {
@@ -232,7 +251,7 @@ json series_around(const Path& folder, const verify::Settings& settings, const F
     });
     for (const int64_t host : std::set{flow.source, flow.destination}) {
       for (const char* file : kSeriesFiles)
-        read_log(folder, fmt::format("h{}", host), file, clock_of(settings), series);
+        read_log(folder, fmt::format("h{}", host), file, clocks.of(host, file), series);
     }
   }
   return series.figures();

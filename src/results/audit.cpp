@@ -6,6 +6,18 @@
 #include "results/balance.hpp"
 
 namespace slowlight {
+namespace {
+
+void write_host_clocks(const OutputContext& context) {
+  const std::vector<HostClock> clocks = clocks_of(context.experiment, context.topology.hosts());
+  if (clocks.empty()) return;
+  std::string rows = "host,offset_ns,drift_ppb\n";
+  for (size_t host = 0; host < clocks.size(); ++host)
+    rows += fmt::format("{},{},{}\n", host, to_ns(clocks[host].offset), clocks[host].drift_ppb);
+  context.files.create("host_clocks.csv", rows);
+}
+
+}  // namespace
 
 Audit::Audit(const OutputContext& context)
     : context_(context),
@@ -17,6 +29,7 @@ Audit::Audit(const OutputContext& context)
                          context.topology.host_nics() > 1 ? ",src_nic,dst_nic" : "")),
       drops_hash_(XXH3_createState(), XXH3_freeState) {
   XXH3_128bits_reset(drops_hash_.get());
+  write_host_clocks(context);
 }
 
 // A link without a record agrees as it did before, unless packets were then on its wire.

@@ -13,6 +13,7 @@
 #include <ctime>
 #include <string_view>
 
+#include "base/host_clock.hpp"
 #include "base/time.hpp"
 #include "freestanding/arena.hpp"
 #include "freestanding/timers.hpp"
@@ -36,7 +37,8 @@ inline constexpr size_t kRuntimeStackBytes = 64 * 1024;  // a thread's; only tou
 struct HostCommon {
   Timers timers;
   Port* port;       // holds the clock
-  Duration uptime;  // at time zero
+  Duration uptime;  // at time zero, with the clock's offset
+  HostClock clock;
   NetworkStack* stack;
   Rdma* rdma;
   Starts* starts;  // null unless some flow of the run waits
@@ -111,8 +113,12 @@ void spend_on_packets(uint32_t count, size_t from, size_t to);
 
 // ---- Time as guests write it ----
 
-// CLOCK_REALTIME at virtual time zero: 2030-01-01 00:00:00 UTC.
+// CLOCK_REALTIME at virtual time zero, without an offset: 2030-01-01 00:00:00 UTC.
 inline constexpr int64_t kRealtimeStartSeconds = 1'893'456'000;
+
+inline int64_t realtime_start_ns() {
+  return kRealtimeStartSeconds * 1'000'000'000 + to_ns(current.host->clock.offset);
+}
 
 constexpr bool is_valid(const timespec& time) {
   return time.tv_sec >= 0 && time.tv_nsec >= 0 && time.tv_nsec < 1'000'000'000;
@@ -132,15 +138,23 @@ constexpr timespec to_timespec(Duration duration) {
 constexpr timeval to_timeval(const timespec& time) { return {time.tv_sec, time.tv_nsec / 1000}; }
 constexpr timeval to_timeval(Duration duration) { return to_timeval(to_timespec(duration)); }
 
-// What CLOCK_REALTIME shows at `time`.
-constexpr timespec realtime_at(VirtualTime time) {
-  timespec shown = to_timespec(time.time_since_epoch());
-  shown.tv_sec += kRealtimeStartSeconds;
+// How far the host's own clock has moved since time zero. All lengths that a guest gives or gets are on that.
+inline Duration own_time(VirtualTime time = now()) { return current.host->clock.elapsed_at(time); }
+inline VirtualTime deadline_after(Duration length) { return current.host->clock.time_after(now(), length); }
+
+// What CLOCK_REALTIME shows at `time`, but for whole seconds. It is not negative.
+inline Duration phase_of_realtime(VirtualTime time) {
+  return HostClock::kOffsetMax + current.host->clock.offset + own_time(time);
+}
+
+inline timespec realtime_at(VirtualTime time) {
+  timespec shown = to_timespec(phase_of_realtime(time));
+  shown.tv_sec += kRealtimeStartSeconds - HostClock::kOffsetMax / 1s;
   return shown;
 }
 
 // What CLOCK_MONOTONIC shows now. Only what a guest reads or writes has the uptime in it.
-inline Duration since_boot() { return current.host->uptime + now().time_since_epoch(); }
+inline Duration since_boot() { return current.host->uptime + own_time(); }
 
 // When a real-time or monotonic clock shows `shown`; time zero if that is earlier, and kNever at the latest.
 VirtualTime time_when(clockid_t clock, const timespec& shown);

@@ -97,7 +97,8 @@ void Host::configure() {
                               .nic_owner = settings.nic_owner,
                               .pcie_delay = settings.rdma ? settings.rdma->pcie_delay : 0ns,
                               .huge_pages = settings.huge_pages,
-                              .has_ipv6 = settings.has_ipv6};
+                              .has_ipv6 = settings.has_ipv6,
+                              .clock = clock_of(experiment, id_)};
   for (uint32_t index = 0; index < config.nics; ++index) {
     config.link_rates[index] = context_.topology.uplink(nic_of(id_, index)).rate;
     config.reaches[index] = context_.topology.indices_reached(nic_of(id_, index));

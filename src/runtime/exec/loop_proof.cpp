@@ -38,15 +38,23 @@ void LoopProof::begin_round(const Thread& thread) {
   steps_ = polls_ = 0;
   pays_ = false;
   page_ = ~0ULL;
+  steady_for_ = kSkipMax;
   start_ = {time_reached(thread), now(), this_host().spin.calls, thread.pauses};
+}
+
+// A clock that drifts has the slope of virtual time only until it gains or loses a whole grain.
+void LoopProof::note_reading(Duration shown, Duration grain) {
+  steady_for_ = std::min(steady_for_, this_host().clock.time_to_slip(shown % grain, grain));
 }
 
 void LoopProof::before_clock_read(const Thread& thread) {
   constexpr uint64_t kSecondNs = 1'000'000'000;
   const Registers& registers = thread.registers;
   const ClockKind kind = kind_of_clock(static_cast<clockid_t>(registers.arguments[0]));
-  const Duration shown = end_of_call(thread, Price::kClock).time_since_epoch() +
-                         (kind == ClockKind::kMonotonic ? this_host().uptime : Duration{});
+  const VirtualTime end = end_of_call(thread, Price::kClock);
+  const Duration shown =
+      kind == ClockKind::kMonotonic ? this_host().uptime + own_time(end) : phase_of_realtime(end);
+  note_reading(shown, 1ns);
   slopes_.require((kind == ClockKind::kMonotonic || kind == ClockKind::kRealtime) &&
                   period_ % std::max<Duration>(1ns, grain_of(Price::kClock)) == Duration{});
   slopes_.require_steady(kArgumentRegisters[0]);
@@ -61,12 +69,13 @@ void LoopProof::before_time_of_day(const Thread& thread) {
   constexpr uint64_t kSecondUs = 1'000'000;
   const Registers& registers = thread.registers;
   reads_microseconds_ = true;
+  const Duration shown = phase_of_realtime(end_of_call(thread, Price::kTimeOfDay));
+  note_reading(shown, 1us);
   slopes_.require(registers.arguments[1] == 0 && period_ % 1us == Duration{});
   slopes_.require_steady(kArgumentRegisters[0]);
   slopes_.require_steady(kArgumentRegisters[1]);
   slopes_.will_store(registers.arguments[0] + offsetof(timeval, tv_sec), 0, 0, 1);
-  slopes_.will_store(registers.arguments[0] + offsetof(timeval, tv_usec),
-                     end_of_call(thread, Price::kTimeOfDay).time_since_epoch() / 1us % kSecondUs,
+  slopes_.will_store(registers.arguments[0] + offsetof(timeval, tv_usec), shown / 1us % kSecondUs,
                      period_ / 1us, kSecondUs);
 }
 
@@ -127,6 +136,7 @@ void LoopProof::emulate(Thread& thread, void (*instruction)(Thread&)) {
   if (!is_on() || !reads_counter_) return;
   pays_ = true;
   slopes_.require(period_ % std::max(kTscTick, grain_of(Price::kCounter)) == Duration{});
+  note_reading(since_boot(), kTscTick);
   slopes_.has_counter_in_eax(period_ / kTscTick);
 }
 
@@ -149,7 +159,7 @@ void LoopProof::after_step(Thread& thread) {
 
 int64_t LoopProof::conclude(const Thread& thread) {
   slopes_.require(time_reached(thread) - start_.time == period_ && thread.pauses == start_.pauses);
-  return std::min<uint64_t>(slopes_.conclude(), kSkipMax / period_);
+  return std::min<uint64_t>(slopes_.conclude(), steady_for_ / period_);
 }
 
 }  // namespace slowlight::runtime

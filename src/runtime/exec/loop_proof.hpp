@@ -64,6 +64,7 @@ class LoopProof {
 
  private:
   void make_call(Thread& thread, uint64_t next_rip);
+  void note_reading(Duration shown, Duration grain);
   void before_clock_read(const Thread& thread);
   void before_time_of_day(const Thread& thread);
   bool before_poll(const Registers& registers);
@@ -73,6 +74,7 @@ class LoopProof {
   const void* last_queue_ = nullptr;
   uint32_t visits_ = 0, visits_left_ = 0;
   uint64_t page_ = 0;
+  Duration steady_for_{};  // for so long after its reading in this round, no clock slips
 };
 
 }  // namespace slowlight::runtime

@@ -126,10 +126,11 @@ template <class Time>
 long count_down(GuestPtr<Time> timeout, auto wait) {
   Time given{};
   if (timeout != nullptr && !read_guest(given, timeout)) return -EFAULT;
-  const VirtualTime start = now();
+  const Duration start = own_time();
   const long result = wait();
   if (timeout == nullptr) return result;
-  const timespec left = long_timespec(std::max<LongDuration>(to_long_duration(given) - (now() - start), 0s));
+  const timespec left =
+      long_timespec(std::max<LongDuration>(to_long_duration(given) - (own_time() - start), 0s));
   if constexpr (std::is_same_v<Time, timeval>) {
     (void)write_guest(timeout, to_timeval(left));
   } else {

@@ -132,7 +132,7 @@ long read_deadline(int operation, GuestPtr<const timespec> guest_timeout, Virtua
   if (!read_guest(timeout, guest_timeout)) return -EFAULT;
   if (!is_valid(timeout)) return -EINVAL;
   const bool realtime = (operation & FUTEX_CLOCK_REALTIME) || command == FUTEX_LOCK_PI;
-  deadline = command == FUTEX_WAIT ? now() + to_duration(timeout)
+  deadline = command == FUTEX_WAIT ? deadline_after(to_duration(timeout))
                                    : time_when(realtime ? CLOCK_REALTIME : CLOCK_MONOTONIC, timeout);
   return 0;
 }

@@ -36,7 +36,8 @@ void out_of_state() {
 
 Host::Host(Port& port, void* arena_memory, size_t arena_bytes)
     : HostCommon{.port = &port,
-                 .uptime = port.config.uptime,
+                 .uptime = port.config.uptime + port.config.clock.offset,
+                 .clock = port.config.clock,
                  .files = &own_files,
                  .arena = Arena(arena_memory, arena_bytes, out_of_state)},
       limit(std::min(port.horizon, port.terminate)),

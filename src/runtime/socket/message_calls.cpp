@@ -173,9 +173,7 @@ bool holds_already(const uint32_t* checked, uint32_t value) {
       break;
     }
   }
-  if (guest_timeout && received != 0 &&
-      !write_guest(guest_timeout, to_timespec(std::max(deadline - now(), Duration{}))))
-    return -EFAULT;
+  if (guest_timeout && received != 0 && !write_time_left(guest_timeout, deadline)) return -EFAULT;
   return received;
 }
 

@@ -22,6 +22,14 @@ long read_timeout(OptionValue value, LongDuration& timeout) {
   return 0;
 }
 
+[[gnu::noinline]] VirtualTime timed_deadline(LongDuration timeout) {
+  return std::max(now(), bounded_time(own_time() + timeout));
+}
+
+VirtualTime deadline_by(LongDuration timeout) {
+  return timeout == kNoTimeout ? kNever : timed_deadline(timeout);
+}
+
 timeval shown(LongDuration timeout) {
   return timeout == kNoTimeout ? timeval{} : to_timeval(long_timespec(timeout));
 }
@@ -113,10 +121,8 @@ long Socket::ioctl(uint32_t request, uintptr_t argument) {
   return current.host->stack->ioctl(request, argument);
 }
 
-[[gnu::hot]] VirtualTime Socket::receive_deadline() const {
-  return bounded_time(now() - kTimeZero + receive_timeout_);
-}
-VirtualTime Socket::send_deadline() const { return bounded_time(now() - kTimeZero + send_timeout_); }
+[[gnu::hot]] VirtualTime Socket::receive_deadline() const { return deadline_by(receive_timeout_); }
+VirtualTime Socket::send_deadline() const { return deadline_by(send_timeout_); }
 
 [[gnu::hot]] bool SocketRef::find(int fd) {
   file_ = file_at(fd);

@@ -46,8 +46,7 @@ long sys_clock_getres(clockid_t clock, GuestPtr<timespec> guest_resolution) {
 
 long sys_gettimeofday(GuestPtr<timeval> guest_time, GuestPtr<struct timezone> guest_zone) {
   this_thread().calibration.note(this_thread(), CalibrationWatch::Read::kTimeOfDay, now());
-  timeval time = to_timeval(now().time_since_epoch());
-  time.tv_sec += kRealtimeStartSeconds;
+  const timeval time = to_timeval(realtime_at(now()));
   if (guest_time && !write_guest(guest_time, time)) return -EFAULT;
   const struct timezone utc {};
   return !guest_zone || write_guest(guest_zone, utc) ? 0 : -EFAULT;
@@ -58,7 +57,6 @@ long sys_time(GuestPtr<time_t> guest_time) {
   return !guest_time || write_guest(guest_time, seconds) ? seconds : -EFAULT;
 }
 
-// Every host's clocks agree.
 long refuse_to_set_clock() {
   note_unsupported("setting the clock");
   return -EPERM;
@@ -76,13 +74,13 @@ long sys_clock_nanosleep(clockid_t clock, int flags, GuestPtr<const timespec> gu
   if (!read_guest(time, guest_time)) return -EFAULT;
   if (!is_valid(time)) return -EINVAL;
   const bool absolute = (flags & TIMER_ABSTIME) != 0;
-  const VirtualTime start = now();
-  const VirtualTime deadline = absolute ? time_when(clock, time) : start + to_duration(time);
+  const Duration start = own_time();
+  const VirtualTime deadline = absolute ? time_when(clock, time) : deadline_after(to_duration(time));
   while (now() < deadline) {
     if (block_thread(deadline) != Wake::kSignal || now() >= deadline) continue;
     if (absolute || !guest_left) return -EINTR;
-    return write_guest(guest_left, long_timespec(to_long_duration(time) - (now() - start))) ? -EINTR
-                                                                                            : -EFAULT;
+    return write_guest(guest_left, long_timespec(to_long_duration(time) - (own_time() - start))) ? -EINTR
+                                                                                                 : -EFAULT;
   }
   return 0;
 }
@@ -177,7 +175,8 @@ LongDuration since_time_zero(clockid_t clock, const timespec& shown) {
     case ClockKind::kMonotonic:
       return to_long_duration(shown) - current.host->uptime;
     case ClockKind::kRealtime:
-      return to_long_duration(shown) - std::chrono::seconds(kRealtimeStartSeconds);
+      return to_long_duration(shown) - std::chrono::seconds(kRealtimeStartSeconds) -
+             current.host->clock.offset;
     default:
       return to_long_duration(shown);
   }

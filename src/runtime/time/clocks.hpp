@@ -40,9 +40,10 @@ constexpr timespec long_timespec(LongDuration duration) {
   return {static_cast<time_t>(duration / 1s), static_cast<long>(duration % 1s / 1ns)};
 }
 
-// So long after time zero; but neither before that, nor after kNever.
-constexpr VirtualTime bounded_time(LongDuration since_zero) {
-  return kTimeZero + Duration{std::clamp<LongDuration>(since_zero, 0s, kNever.time_since_epoch())};
+// When the host's clock has moved so far; but neither before time zero, nor after kNever.
+inline VirtualTime bounded_time(LongDuration since_zero) {
+  const Duration elapsed{std::clamp<LongDuration>(since_zero, 0s, kNever.time_since_epoch())};
+  return std::min(current.host->clock.time_after(elapsed), kNever);
 }
 
 // How far `shown` lies after what the clock showed at time zero.

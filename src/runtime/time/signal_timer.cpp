@@ -140,7 +140,7 @@ SignalTimer::SignalTimer(Process& process, int id, clockid_t clock, const sigeve
 }
 
 std::optional<LongDuration> SignalTimer::reading() const {
-  return kind_of_clock(clock) == ClockKind::kCpuTime ? read_cpu_clock(clock) : now().time_since_epoch();
+  return kind_of_clock(clock) == ClockKind::kCpuTime ? read_cpu_clock(clock) : own_time();
 }
 
 void SignalTimer::arm() {
@@ -152,7 +152,7 @@ void SignalTimer::arm() {
     this_host().has_cpu_timers = true;
     wait = std::max<LongDuration>(wait / core_count(), rests ? kCpuClockTick : kCpuClockLookMin);
   }
-  timers().arm(timer, bounded_time(now().time_since_epoch() + std::max(wait, LongDuration{})));
+  timers().arm(timer, bounded_time(own_time() + std::max(wait, LongDuration{})));
 }
 
 void SignalTimer::expire(VirtualTime) {

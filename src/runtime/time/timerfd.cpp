@@ -27,7 +27,7 @@ class TimerFile final : public File {
 
   itimerspec setting() const {
     const Expiry next = next_expiry();
-    return {long_timespec(interval_), next ? long_timespec(*next - now().time_since_epoch()) : timespec{}};
+    return {long_timespec(interval_), next ? long_timespec(*next - own_time()) : timespec{}};
   }
 
   void set(const itimerspec& setting, bool absolute) {
@@ -35,17 +35,17 @@ class TimerFile final : public File {
     interval_ = to_long_duration(setting.it_interval);
     expire_at(value == 0s ? Expiry{}
               : absolute  ? since_time_zero(clock_, setting.it_value)
-                          : now().time_since_epoch() + value);
+                          : own_time() + value);
   }
 
  private:
   using Expiry = std::optional<LongDuration>;  // after time zero; empty if disarmed
 
-  bool is_due() const { return expiry_ && now().time_since_epoch() >= *expiry_; }
+  bool is_due() const { return expiry_ && own_time() >= *expiry_; }
 
   uint64_t expirations() const {
     if (!is_due()) return 0;
-    return interval_ == 0s ? 1 : 1 + static_cast<uint64_t>((now().time_since_epoch() - *expiry_) / interval_);
+    return interval_ == 0s ? 1 : 1 + static_cast<uint64_t>((own_time() - *expiry_) / interval_);
   }
 
   Expiry next_expiry() const {

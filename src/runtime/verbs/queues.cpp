@@ -71,8 +71,8 @@ uint32_t attributes_needed_for(uint8_t state, uint8_t pair_type) {
 }
 
 verbs_extras::Stamp stamp_of(VirtualTime time) {
-  const uint64_t ns = to_ns(time);
-  return {to_ns(current.host->uptime) + ns, kRealtimeStartSeconds * 1'000'000'000 + ns};
+  const uint64_t ns = to_ns(own_time(time));
+  return {to_ns(current.host->uptime) + ns, realtime_start_ns() + ns};
 }
 
 void Completions::add(const Entry& entry, bool is_solicited) {

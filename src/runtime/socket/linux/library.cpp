@@ -143,8 +143,8 @@ Library::Library(const KernelConfig& config, Card& card)
   const HostConfig& host = link::port().config;
   kernel_.host = &host_;
   kernel_.parameters = config.built_in_parameters;
-  kernel_.now = to_ns(host.uptime - KernelConfig::kBootTime);
-  kernel_.realtime = kRealtimeStartSeconds * 1'000'000'000 - to_ns(KernelConfig::kBootTime);
+  kernel_.now = to_ns(current.host->uptime - KernelConfig::kBootTime);
+  kernel_.realtime = realtime_start_ns() - to_ns(KernelConfig::kBootTime);
   kernel_.seed = mix(host.seed, host.id, kKernelRandomStream);
   static_assert(LIBRARY_NICS_MAX == kHostNicsMax);
   kernel_.nics = host.nics;
@@ -194,9 +194,10 @@ void Library::run() {
   card_.after_run();
   if (booting_) return;
   const uint64_t ahead = kernel_.deadline - std::min(kernel_.deadline, kernel_.now);
-  const VirtualTime due = ahead < static_cast<uint64_t>(to_ns(kNever))
-                              ? time_from_ns(to_ns(now()) + static_cast<int64_t>(ahead))
-                              : kNever;
+  const VirtualTime due =
+      ahead < static_cast<uint64_t>(to_ns(kNever))
+          ? current.host->clock.time_after((to_ns(own_time()) + static_cast<int64_t>(ahead)) * 1ns)
+          : kNever;
   if (due != timer_.when()) timers().arm(timer_, due);
   if (has_stopped_a_caller_) [[unlikely]]
     interrupt_stopped();

@@ -31,7 +31,7 @@ void TcpSocket::linger() {
   connection_->shut_down_receiving();
   connection_->shut_down_sending();
   const VirtualTime deadline =
-      std::min(now() + to_duration({static_cast<uint32_t>(linger_.l_linger), 0}), kNever);
+      std::min(deadline_after(to_duration({static_cast<uint32_t>(linger_.l_linger), 0})), kNever);
   while (connection_->state() != tcp::State::kFinWait2 && connection_->state() != tcp::State::kClosed)
     if (await(POLLHUP, deadline) != 0) return;
 }
