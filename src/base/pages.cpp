@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 #include "base/codec.hpp"
+#include "base/compress.hpp"
 
 namespace slowlight {
 namespace {
@@ -20,20 +21,25 @@ void sort_unique(std::vector<uint32_t>& numbers) {
   numbers.erase(std::unique(numbers.begin(), numbers.end()), numbers.end());
 }
 
-// An LZ4 block follows it.
+// An LZ4 block follows it, or a Zstandard frame if it has no size.
 struct BundleHead {
   uint64_t checksum;  // of that, seeded with the size
   uint64_t plain_bytes;
 };
 
-Bytes pack_bundle(ByteView plain) {
+Bytes with_head(ByteView block, uint64_t plain_bytes) {
+  const BundleHead head{hash_page(block, plain_bytes).first, plain_bytes};
+  return Bytes(reinterpret_cast<const char*>(&head), sizeof head).append(block);
+}
+
+Bytes pack_bundle(ByteView plain, bool tightly) {
+  if (tightly) return with_head(compress(plain), 0);
   constexpr int kRoom = LZ4_COMPRESSBOUND(kBundleBytes), kHaste = 4;
   const auto block = std::make_unique_for_overwrite<char[]>(kRoom);
   const size_t size =
       LZ4_compress_fast(plain.data(), block.get(), static_cast<int>(plain.size()), kRoom, kHaste);
   CHECK(size > 0);
-  const BundleHead head{hash_page({block.get(), size}, plain.size()).first, plain.size()};
-  return Bytes(reinterpret_cast<const char*>(&head), sizeof head).append(block.get(), size);
+  return with_head({block.get(), size}, plain.size());
 }
 
 Bytes unpack_bundle(ByteView bundle) {
@@ -41,7 +47,9 @@ Bytes unpack_bundle(ByteView bundle) {
   bundle.remove_prefix(bundle.copy(reinterpret_cast<char*>(&head), sizeof head));
   Bytes plain(std::min(head.plain_bytes, kBundleBytes), '\0');
   const int size = static_cast<int>(plain.size());
-  if (hash_page(bundle, head.plain_bytes).first != head.checksum ||
+  const bool is_sound = hash_page(bundle, head.plain_bytes).first == head.checksum;
+  if (is_sound && size == 0) return decompress(bundle, kBundleBytes);
+  if (!is_sound ||
       LZ4_decompress_safe(bundle.data(), plain.data(), static_cast<int>(bundle.size()), size) != size)
     throw DecodeError("a checkpoint's pages are damaged");
   return plain;
@@ -98,7 +106,7 @@ PageRef PageStore::Writer::put_page(ByteView page) {
 }
 
 void PageStore::Writer::flush() {
-  if (open_) store_.keep_(*std::exchange(open_, {}), plain_.size(), pack_bundle(plain_));
+  if (open_) store_.keep_(*std::exchange(open_, {}), plain_.size(), pack_bundle(plain_, store_.tightly_));
   plain_.clear();
   if (used_.empty()) return;
   sort_unique(used_);

@@ -51,7 +51,9 @@ class PageStore {
   // Takes a full bundle, on the thread of any Writer.
   using Keep = std::function<void(BundleId bundle, size_t plain_bytes, Bytes compressed)>;
 
-  PageStore(PartitionId partition, Keep keep) : partition_(partition), keep_(std::move(keep)) {}
+  // Bundles that are packed `tightly` take two thirds of the room, and twice the time.
+  PageStore(PartitionId partition, Keep keep, bool tightly = false)
+      : partition_(partition), keep_(std::move(keep)), tightly_(tightly) {}
 
   // Saves some of one element's bytes. Many may work at once, each on one thread.
   class Writer {
@@ -105,6 +107,7 @@ class PageStore {
 
   PartitionId partition_;
   Keep keep_;
+  bool tightly_;
   std::atomic<uint32_t> bundles_ = 0;
   std::array<Shard, 256> shards_;
   std::mutex mutex_;  // guards used_

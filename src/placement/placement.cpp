@@ -294,7 +294,7 @@ std::optional<Placement> regroup(const Layout& layout, const Placement& placemen
   const Placement swapped = placement.among_all(places, count);
   std::vector<Placement> candidates;
   if (count == team.size()) candidates.push_back(swapped);
-  if (team.size() != old.size()) candidates = shed_alike(layout, swapped, own, loads, std::move(candidates));
+  candidates = shed_alike(layout, swapped, own, loads, std::move(candidates));
   if (candidates.empty()) return std::nullopt;
   return best_of(candidates, own, loads).among_all(team, placement.partitions);
 }

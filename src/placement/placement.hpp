@@ -25,6 +25,9 @@ struct Placement {
   Duration stride{};                  // the virtual time that a busy exchange is likely to gain
   Cut cut = Cut::kPods;               // that gains most under these owners
 
+  // For its stride.
+  bool needs_whole_pods() const { return cut == Cut::kPods && stride > 2 * lookahead.value_or(stride); }
+
   // Both ascending.
   std::vector<ElementId> elements_of(PartitionId partition) const;
   std::vector<HostId> hosts_of(PartitionId partition, uint32_t hosts) const;

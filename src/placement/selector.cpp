@@ -16,11 +16,14 @@ using Candidate = Selector::Candidate;
 
 // The fit: 10 ms of work end so much later, if the root of the sum of the squares of `robbed` is one.
 constexpr double kStallSeconds = 0.018, kStallWorkSeconds = 0.01, kStallExponent = 0.7;
-// A thread's seconds for each virtual one of a busy host, and the round trips of a round among 16.
-constexpr double kUsualWork = 4, kRoundTripsPerRound = 1.5;
+// A thread's seconds for each virtual one of a busy host, with its bytes and uneven windows; and the round
+// trips of a round among 16.
+constexpr double kUsualWork = 7, kRoundTripsPerRound = 1.5;
 
 // The calm ones are partly lucky, so one that sits out is taken to lose this much more than it says.
 constexpr double kDoubtFactor = 1.25, kDoubt = 0.02;
+// All the others wait whenever one loses a core, so that counts for more than being slow.
+constexpr double kRankPerRobbed = 3;
 // A worker that shares its machine counts as robbed from here on, and at so many times its siblings' loss.
 constexpr double kSiblingRobbedMin = 0.4, kTimesSiblings = 6;
 constexpr double kRobbedMin = 0.1;
@@ -30,8 +33,9 @@ constexpr size_t kMachinesPerMemberMax = 4;
 constexpr double kRoomToEnter = 1.75, kRoomToStay = 1.25;
 
 constexpr double kGainNoise = 0.08;
-// A machine stays as calm as it is for about so long, and a shift must repay twice within that.
-constexpr double kForesightSeconds = 20, kTimesRepaid = 2;
+// A machine stays as calm as it is for about so long, and a shift must repay twice within that. But a loss
+// that has gone on for as long as a dear shift asks is likely to last longer.
+constexpr double kForesightSeconds = 20, kForesightShifts = 12, kTimesRepaid = 2;
 // One epoch gives at most this much of the evidence.
 constexpr double kOfShiftAtOnce = 0.7;
 constexpr double kPatiencePerTeam = 1.5, kPatienceLastsShifts = 20;
@@ -113,7 +117,8 @@ std::pair<Team, double> best_team(const Field& field, const Model& model,
   Team ranked(field.judged.size());
   std::iota(ranked.begin(), ranked.end(), 0);
   std::ranges::stable_sort(ranked, {}, [&](PartitionId id) {
-    return std::pair(!field.stays[id], (field.judged[id].robbed + kDoubt) / field.judged[id].capacity);
+    return std::pair(!field.stays[id],
+                     (1 + kRankPerRobbed * field.judged[id].robbed) / field.judged[id].capacity);
   });
   const std::vector<Candidate> all = field.of(ranked);
   const size_t least = std::max({size_t{2}, (all.size() - 1) / kMachinesPerMemberMax + 1,
@@ -179,6 +184,13 @@ std::optional<Team> Selector::observe(std::span<const Candidate> all, const Team
   if (all.size() <= 2 || windows == 0) return std::nullopt;
   patience_ = std::max(1.0, patience_ * std::exp(-wall_s / (kPatienceLastsShifts * outlook.shift_s)));
   Field field(all);
+  // What even the calmest members lose is the run's own doing, as during a checkpoint, and would be so
+  // anywhere.
+  std::vector<double> losses;
+  for (const PartitionId id : team) losses.push_back(field.judged[id].robbed);
+  std::ranges::sort(losses);
+  for (const double common = losses[(losses.size() - 1) / 4]; const PartitionId id : team)
+    field.judged[id].robbed = std::max(0.0, field.judged[id].robbed - common);
   for (PartitionId id = 0; id < all.size(); ++id) {
     Grudge& grudge = grudges_[id];
     grudge.robbed *= std::exp(-wall_s / (kGrudgeSeconds * std::exp2(grudge.count)));
@@ -193,7 +205,7 @@ std::optional<Team> Selector::observe(std::span<const Candidate> all, const Team
   const std::vector<Candidate> members = field.of(team);
   const Grain grain{outlook.grain.units, std::max<Duration>(length / std::llround(windows), Duration{1})};
   Model model;
-  double memory_bytes = 0, round_s = 0;
+  double memory_bytes = 0, round_s = 0, waits_for_robbed_s = 0;
   std::vector<double> empty_rounds_s;
   for (size_t place = 0; place < team.size(); ++place) {
     const EpochCosts& part = costs[place];
@@ -201,12 +213,20 @@ std::optional<Team> Selector::observe(std::span<const Candidate> all, const Team
     memory_bytes += part.memory_bytes;
     round_s += (part.compute_s + part.exchange_s) / windows / team.size();
     empty_rounds_s.push_back(part.latency_s);
+    for (size_t other = 0; other < part.awaited_s.size(); ++other) {
+      if (members[other].robbed >= kRobbedMin) waits_for_robbed_s += part.awaited_s[other] / team.size();
+    }
   }
-  // What a round takes besides its compute is stalls, as far as the fit goes, and otherwise its own price.
+  // A round takes its compute, its own price, and stalls: those of the fit, or the waits for robbed members
+  // if they are longer. What is left are bytes and uneven windows, which shrink with the shares.
   const double compute_s = model.work * Model::span_of(members, grain.units) * to_seconds(grain.stride);
   const double rest_s = std::max(round_s - compute_s, 0.0), fit_s = model.stall_s(members, compute_s);
-  const double own_s = std::max(rest_s - fit_s, std::min(rest_s, median(empty_rounds_s)) / 2);
-  if (fit_s > 0) model.stalls = (rest_s - own_s) / fit_s;
+  const double empty_s = std::min(rest_s, median(empty_rounds_s));
+  const double own_s = std::clamp(rest_s - fit_s, empty_s / 2, empty_s);
+  const double stall_s = std::min(std::max(fit_s, waits_for_robbed_s / windows), rest_s - own_s);
+  const double with_rest_s = compute_s + rest_s - own_s - stall_s;
+  model.work *= with_rest_s / std::max(compute_s, 1e-9);
+  if (fit_s > 0) model.stalls = stall_s / model.stall_s(members, with_rest_s);
   model.round_s = own_s / Model::growth(team.size());
 
   auto [best, dilation] = best_team(field, model, std::span(&grain, 1), memory_bytes);
@@ -214,8 +234,9 @@ std::optional<Team> Selector::observe(std::span<const Candidate> all, const Team
   const double gain = 1 - dilation / model.dilation(members, grain), due_s = patience_ * outlook.shift_s;
   const double saving_s = outlook.left_s > 0 ? (gain - kGainNoise) * wall_s : -wall_s;
   saved_s_ = std::clamp(saved_s_ + std::min(saving_s, kOfShiftAtOnce * due_s), 0.0, due_s);
+  const double foresight_s = std::max(kForesightSeconds, kForesightShifts * outlook.shift_s);
   if (saved_s_ < due_s || best == team ||
-      gain * std::min(outlook.left_s, kForesightSeconds) < kTimesRepaid * outlook.shift_s)
+      gain * std::min(outlook.left_s, foresight_s) < kTimesRepaid * outlook.shift_s)
     return std::nullopt;
   saved_s_ = 0;
   patience_ *= kPatiencePerTeam;

@@ -54,6 +54,9 @@ class Selector {
   std::optional<Team> observe(std::span<const Candidate> all, const Team& team, Duration length,
                               std::span<const EpochCosts> costs, const Outlook& outlook);
 
+  // Another team has begun to earn, so other shares for this one would soon be wasted.
+  bool is_in_doubt() const { return saved_s_ > 0; }
+
   // It holds the others up, whatever it says of its cores.
   void blame(PartitionId partition);
 

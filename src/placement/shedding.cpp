@@ -78,9 +78,12 @@ std::vector<Owners> divide_by_shedding(const Layout& layout, const Placement& pl
     if (topology.fat_tree()) return rack_or_plane(*topology.fat_tree(), layout.element(id));
     return id < topology.hosts() ? topology.uplink(nic_of(host_of_element(id))).to : layout.element(id).node;
   };
-  return {shed(placement, capacities, loads, [&](ElementId id) { return layout.element(id).pod; }),
-          shed(placement, capacities, loads, rack_of),
-          shed(placement, capacities, loads, [](ElementId id) { return id; })};
+  std::vector<Owners> ways = {
+      shed(placement, capacities, loads, [&](ElementId id) { return layout.element(id).pod; })};
+  if (placement.needs_whole_pods()) return ways;  // The next epoch waits for this.
+  ways.push_back(shed(placement, capacities, loads, rack_of));
+  ways.push_back(shed(placement, capacities, loads, [](ElementId id) { return id; }));
+  return ways;
 }
 
 }  // namespace slowlight::placement

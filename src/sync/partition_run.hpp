@@ -57,6 +57,7 @@ class PartitionRun {
   struct Shift {
     placement::Placement placement;
     std::function<const Traffic*()> traffic;  // called once it is certain: the flows of the hosts to come
+    bool is_far = false;  // the letters cross a network, which takes longer than packing them tightly
   };
 
   // All partitions at once. `pages` is given if the order asks for a checkpoint. The `shift` follows the
@@ -98,7 +99,7 @@ class PartitionRun {
   Bytes await_letter(PartitionId from);
   std::vector<PartitionId> listeners() const;
   Outcome sit_out(EpochResult& result);
-  std::optional<std::map<PartitionId, Luggage>> pack(const placement::Placement& next);
+  std::optional<std::map<PartitionId, Luggage>> pack(const Shift& shift);
   void end_epoch(EpochResult& result, const Shift* shift);
   void shift_to(const Shift& shift, Luggage luggage, const Outcome& outcome);
 

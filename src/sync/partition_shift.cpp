@@ -93,9 +93,9 @@ PartitionRun::Outcome PartitionRun::sit_out(EpochResult& result) {
 }
 
 // All the team at once. Returns the luggage by its heir, or nothing if anybody cannot save a host.
-auto PartitionRun::pack(const placement::Placement& next) -> std::optional<std::map<PartitionId, Luggage>> {
+auto PartitionRun::pack(const Shift& shift) -> std::optional<std::map<PartitionId, Luggage>> {
   std::map<PartitionId, std::vector<ElementId>> by_heir;
-  for (const ElementId element : plan_.elements) by_heir[next.owners[element]].push_back(element);
+  for (const ElementId element : plan_.elements) by_heir[shift.placement.owners[element]].push_back(element);
   Bodies bodies = driver_->gather_bodies();
   std::map<PartitionId, Luggage> packed;
   window::Share vote;
@@ -103,11 +103,13 @@ auto PartitionRun::pack(const placement::Placement& next) -> std::optional<std::
     for (const auto& [heir, elements] : by_heir) {
       Luggage& luggage = packed[heir];
       std::mutex mutex;
-      PageStore pages(plan_.partition, [&](BundleId id, size_t /*plain_bytes*/, Bytes bundle) {
+      const auto keep = [&](BundleId id, size_t /*plain_bytes*/, Bytes bundle) {
         const std::lock_guard lock(mutex);
         luggage.bundles.emplace(id, std::move(bundle));
-      });
-      luggage.chunks = save(elements, bodies, pages, /*with_images=*/heir != plan_.partition);
+      };
+      const bool leaves = heir != plan_.partition;
+      PageStore pages(plan_.partition, keep, /*tightly=*/leaves && shift.is_far);
+      luggage.chunks = save(elements, bodies, pages, /*with_images=*/leaves);
     }
   } catch (const supervisor::NoCheckpoint&) {
     vote.flags = window::Share::kCannotShift;
@@ -124,7 +126,7 @@ void PartitionRun::end_epoch(EpochResult& result, const Shift* shift) {
     outcome = sit_out(result);
     packed.emplace();
   } else {
-    if (shift && result.ending == Ending::kNone) packed = pack(shift->placement);
+    if (shift && result.ending == Ending::kNone) packed = pack(*shift);
     outcome = {result.segment.end, result.ending, packed.has_value(), result.costs.shape,
                result.costs.parks_bodies};
     for (const PartitionId listener : listeners()) send_letter(listener, encode(outcome));
@@ -173,8 +175,6 @@ void PartitionRun::shift_to(const Shift& shift, Luggage luggage, const Outcome& 
     return;
   }
   driver_->keep_shape(outcome.shape, outcome.parks_bodies);
-  driver_->round();  // so that no body goes to a peer that still has its old codecs
-
   PageReader pages([&](BundleId id) {
     const auto bundle = luggage.bundles.find(id);
     return bundle != luggage.bundles.end() ? bundle->second
@@ -182,6 +182,7 @@ void PartitionRun::shift_to(const Shift& shift, Luggage luggage, const Outcome& 
   });
   const SavedPartition saved = decode_partition(plan_, std::move(luggage.chunks), pages);
   hosts_->change_hosts(plan_.hosts, saved.images, pages, shift.traffic());
+  driver_->round();  // so that no body goes to a peer that still has its old codecs
   start_engine(saved, reached_);
 }
 

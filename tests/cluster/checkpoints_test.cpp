@@ -27,7 +27,7 @@ struct Spacing {
       const bool is_due = checkpoints.is_due(), is_prudent = checkpoints.is_prudent(kEpochSeconds, false);
       due += is_due;
       checkpoints.tick(from_seconds(kEpochSeconds));
-      checkpoints.add_work(kEpochSeconds, {}, {});
+      checkpoints.add_work(kEpochSeconds, 1ms, {}, {});
       if (is_due || is_prudent) take(!is_due);
     }
     return static_cast<int>(epoch - before);

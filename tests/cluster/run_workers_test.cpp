@@ -167,7 +167,7 @@ TEST(Checkpoints, cost_under_four_percent_whatever_one_costs) {
     const uint32_t epochs = 2000;
     for (uint32_t epoch = 1; epoch <= epochs; ++epoch) {
       const bool is_due = checkpoints.is_due();
-      checkpoints.add_work(1, {}, {});
+      checkpoints.add_work(1, 1ms, {}, {});
       if (!is_due) continue;
       checkpoints.begin({epoch}, 1);
       checkpoints.note_pause(cost_s);
@@ -186,7 +186,7 @@ TEST(Checkpoints, the_first_comes_later_where_there_is_more_memory_to_save) {
     Checkpoints checkpoints({}, {});
     int epochs = 1;
     for (; !checkpoints.is_due(); ++epochs)
-      checkpoints.add_work(1, std::vector<EpochCosts>{{.memory_bytes = memory_bytes}},
+      checkpoints.add_work(1, 1ms, std::vector<EpochCosts>{{.memory_bytes = memory_bytes}},
                            std::vector<MachineInfo>{{.threads = threads}});
     return epochs;
   };

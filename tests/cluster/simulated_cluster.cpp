@@ -2,6 +2,7 @@
 
 #include "cluster/run/run_course.hpp"
 #include "cluster/simulated_worker.hpp"
+#include "cluster/toy_teams.hpp"
 
 #include "cluster/all_services.hpp"
 #include "cluster/protocol/resumer.hpp"
@@ -137,6 +138,7 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
     settings.resumed = cluster_.coordinator_lives_.size() > 1;
     settings.nonce = static_cast<uint32_t>(world_.random.next());
     settings.folder = "/out";
+    settings.picks_team = cluster_.picks_teams;
     settings.own_depot = {&ledger_in_place(), "head",
                           !world_.one_in(4) || (cluster_.gives_notice && cluster_.is_gentle_)};
     settings.await_room = [this] { return cluster_.await_room(); };
@@ -162,10 +164,14 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
   Latecomers latecomers() const override { return Latecomers::kPossible; }
 
   Bytes inputs_for_workers() override { return "less"; }
-  Division divide(std::span<const MachineInfo> machines) override { return any_division(machines.size()); }
+  Division divide(std::span<const MachineInfo> machines) override {
+    if (cluster_.picks_teams) return {teams_.start(machines), kToyLookahead};
+    return any_division(machines.size());
+  }
   placement::Balancer::Remedy review(VirtualTime, VirtualTime, std::span<const EpochCosts> costs,
-                                     const Prospects&) override {
+                                     const Prospects& prospects) override {
     placement::Balancer::Remedy remedy;
+    if (cluster_.picks_teams) return {teams_.review(prospects.robbed)};
     if (world_.one_in(8)) remedy.shares = any_division(costs.size()).placement;
     // A differing rerun needs spares that have never worked.
     if (cluster_.reruns_differ || !world_.one_in(cluster_.has_laggards ? 5 : 25)) return remedy;
@@ -174,7 +180,10 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
           {PartitionId(id), costs.size() == 1 || world_.one_in(2), !cluster_.is_gentle_ && world_.one_in(2)});
     return remedy;
   }
-  void on_shifted(const placement::Placement&) override { ++cluster_.report_.shifts; }
+  void on_shifted(const placement::Placement& placement) override {
+    ++cluster_.report_.shifts;
+    if (cluster_.picks_teams) cluster_.report_.returns += teams_.follow(placement);
+  }
   Division any_division(uint32_t partitions) {
     placement::Placement placement{.partitions = partitions};
     while (placement.owners.size() < kToyElements)
@@ -223,6 +232,7 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
   bool had_all_answers_ = false;
   std::vector<std::shared_ptr<Wire>> wires_;  // by WorkerId
   std::map<size_t, Pins> pins_;               // by the epoch that was to be committed next
+  ToyTeams teams_;
   bool is_refilled_ = false;
   uint32_t checked_recoveries_ = 0;
 };

@@ -37,6 +37,7 @@ struct SimulationReport {
   uint32_t passed_over = 0;       // silent workers, before the timeout
   uint32_t resizes = 0;
   uint32_t shifts = 0;
+  uint32_t returns = 0;         // to the team, by a shift
   uint32_t reliefs = 0;         // of a slow worker by a spare
   uint32_t retreats = 0;        // from a size that failed
   uint32_t waits_for_room = 0;  // of workers, that the coordinator has allowed
@@ -65,6 +66,7 @@ class SimulatedCluster {
   bool chooses_workers = false;     // as with --workers auto
   bool spaces_checkpoints = false;  // as without --checkpoint-every
   bool has_laggards = false;        // workers that seem slow
+  bool picks_teams = false;         // among machines that are robbed by turns
   bool gives_notice = false;        // to workers, also in gentle schedules
   bool fills_output = false;        // likewise, at any write once the run has begun
   bool shares_output_disk = false;  // with all the workers' state folders

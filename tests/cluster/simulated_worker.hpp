@@ -87,6 +87,10 @@ class SimulatedCluster::WorkerLife final : Membership {
     cluster_.report_.workers_given_up += failure() != nullptr;
     die();
   }
+  void read_gauge(const message::Gauge&, message::Gauged& answer) override {
+    answer.robbed = mix(life_->machine, world_.now() / 700ms) % 3 == 0 ? 2 : 0;
+    answer.watched_s = 1;
+  }
   WaitingWrites* waiting_writes() override {
     return cluster_.fills_output ? &*cluster_.machines_[life_->machine].room : nullptr;
   }

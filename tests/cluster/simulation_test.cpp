@@ -170,6 +170,23 @@ TEST(Simulation, so_does_a_run_whose_slow_workers_give_way_to_spares) {
   EXPECT_TRUE(count < 150 || (reliefs > count / 4 && shifts > count / 4));
 }
 
+TEST(Simulation, so_does_a_run_whose_workers_sit_out_and_come_back) {
+  const auto [first, count] = seeds(150);
+  uint32_t returns = 0;
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    SimulatedCluster cluster(seed, PlantedBug::kNone);
+    cluster.picks_teams = true;
+    cluster.gives_notice = seed % 2 == 0;
+    cluster.chooses_workers = seed % 3 == 0;
+    const SimulationReport report = cluster.run();
+    if (count == 1) fmt::print("{}", report.log);
+    EXPECT_EQ(report.violation, "") << "replay it with SLOWLIGHT_SEEDS=" << seed << ":1";
+    returns += report.returns;
+  }
+  fmt::print("{} times a worker came back into the team\n", returns);
+  EXPECT_TRUE(count < 150 || returns > count / 4);
+}
+
 TEST(Simulation, so_does_a_run_whose_output_disk_fills) {
   const auto [first, count] = seeds(120);
   uint32_t waits = 0;

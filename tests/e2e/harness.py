@@ -146,9 +146,10 @@ class Lab:
         output.process = self.spawn(*command, **popen)
         return output
 
-    def spawn(self, *arguments, **popen):
+    def spawn(self, *arguments, prefix=(), **popen):
         with open(self.path / f"process{len(self.processes)}.log", "w") as log:
-            process = subprocess.Popen([SLOWLIGHT, *map(str, arguments)], stdout=log, stderr=log, **popen)
+            command = [*prefix, SLOWLIGHT, *map(str, arguments)]
+            process = subprocess.Popen(command, stdout=log, stderr=log, **popen)
         self.processes.append(process)
         return process
 

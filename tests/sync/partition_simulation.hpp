@@ -155,7 +155,7 @@ class Simulation {
       std::vector<EpochResult> results(runs.size());
       std::optional<PartitionRun::Shift> shift;
       if (placement.partitions > 1 && shifts_.below(3) == 0)
-        shift = {place(placement.partitions, shifts_), [] { return nullptr; }};
+        shift = {place(placement.partitions, shifts_), [] { return nullptr; }, to_ns(now_) % 2 == 0};
       if (shift) shift->placement.cut = placement.cut;
       network.run(
           [&](PartitionId id) {

@@ -10,7 +10,7 @@
 #include <sstream>
 
 #include "base/seconds.hpp"
-#include "base/side_by_side.hpp"
+#include "cluster/monitor/machine_facts.hpp"
 #include "engine/cores.hpp"
 
 namespace slowlight {
@@ -18,7 +18,7 @@ namespace {
 
 constexpr WallDuration kWatchesFor = 2s, kProbesFor = 500ms;
 constexpr WallDuration kProbeEvery = 100ms, kFirstProbesEvery = 25ms;
-constexpr double kBurstSeconds = 0.01, kHurriedSeconds = 1;
+constexpr double kHurriedSeconds = 1;
 constexpr size_t kProbesMax = 4;
 
 // A sleep that ends later than the first has met a stop. One long pause counts only as the second.
@@ -94,7 +94,7 @@ CoreGauge::Counts CoreGauge::count() {
   return counts;
 }
 
-CoreGauge::Reading CoreGauge::read(bool probes) {
+CoreGauge::Reading CoreGauge::read(bool probes, bool skips) {
   const bool has_rested = steady_now() > watches_until_.exchange(steady_now() + kWatchesFor);
   probes_until_ = probes ? steady_now() + kProbesFor : WallDuration{};
   if (!watcher_.joinable()) watcher_ = std::jthread(std::bind_front(&CoreGauge::watch, this));
@@ -108,12 +108,14 @@ CoreGauge::Reading CoreGauge::read(bool probes) {
     }
   }
   const Counts now = count(), last = std::exchange(last_, now).value_or(now);
-  if (!has_rested) {
+  if (!has_rested && !skips) {
     forecast_.add({now.stolen - last.stolen, now.busy - last.busy, now.queued - last.queued,
                    now.ran - last.ran, now.stopped - last.stopped, now.wall - last.wall});
   }
-  is_hurried_ = forecast_.get().watched_s < kHurriedSeconds;
-  return forecast_.get();
+  Reading reading = forecast_.get();
+  if (bursts_ > 0) reading.speed = speeds_ / bursts_;
+  is_hurried_ = reading.watched_s < kHurriedSeconds;
+  return reading;
 }
 
 void CoreGauge::watch(const std::stop_token& stop) {
@@ -134,8 +136,8 @@ void CoreGauge::probe(const std::stop_token& stop, int core) {
   while (!stop.stop_requested()) {
     const WallDuration every = is_hurried_ ? kFirstProbesEvery : kProbeEvery;
     if (steady_now() < probes_until_.load()) {
-      for (const double end = thread_cpu_seconds() + kBurstSeconds; thread_cpu_seconds() < end;) {
-      }
+      speeds_ += speed_of_this_thread();
+      bursts_ += 1;
     }
     std::this_thread::sleep_for(every - steady_now() % every);
   }

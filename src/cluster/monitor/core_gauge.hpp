@@ -20,6 +20,7 @@ class CoreGauge {
   struct Reading {
     double robbed = 0;  // the time that is likely to be lost, over the time that the threads run
     double watched_s = 0;
+    double speed = 0;  // the mean of all bursts, if there were any
   };
 
   // The kernel's counts, in seconds.
@@ -45,8 +46,8 @@ class CoreGauge {
 
   explicit CoreGauge(uint32_t threads) : threads_(threads) {}
 
-  // On the process's first thread.
-  Reading read(bool probes);
+  // On the process's first thread. If it `skips`, the time since the last call does not count.
+  Reading read(bool probes, bool skips);
 
  private:
   Counts count();
@@ -58,7 +59,7 @@ class CoreGauge {
   std::optional<Counts> last_;
   std::map<int, std::pair<double, double>> by_thread_;  // queued and ran
   Counts of_threads_;                                   // also those that have ended
-  std::atomic<double> stopped_s_ = 0;
+  std::atomic<double> stopped_s_ = 0, speeds_ = 0, bursts_ = 0;
   std::atomic<WallDuration> watches_until_{}, probes_until_{};
   std::atomic<bool> is_hurried_ = true;  // for a first reading
   std::jthread watcher_;

@@ -14,7 +14,6 @@
 #include "cluster/store/stored.hpp"
 
 namespace slowlight {
-namespace {
 
 // Like a run, it mixes system calls, copies and hashing.
 double speed_of_this_thread() {
@@ -33,8 +32,6 @@ double speed_of_this_thread() {
   }
   return static_cast<double>(steps) / used;
 }
-
-}  // namespace
 
 uint32_t usable_cores() {
   cpu_set_t mask;

@@ -17,8 +17,9 @@ uint64_t memory_bytes();
 // Differs between machines, and after a restart.
 std::string boot_id();
 
-// Takes 10 ms. Work per second of one thread's processor time, in no particular unit.
-double measure_speed();
+// Both take 10 ms. Work per second of one thread's processor time, in no particular unit.
+double speed_of_this_thread();
+double measure_speed();  // on several cores
 
 // Of this process.
 double process_cpu_seconds();

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/check.hpp"
+#include "base/seconds.hpp"
 
 namespace slowlight {
 namespace {
@@ -16,6 +17,9 @@ struct Spacing {
 };
 constexpr Spacing kSpacings[] = {{60, 3}, {26, INFINITY}};
 constexpr double kIntervalSecondsMin = 2;
+
+// The load may have risen, or a machine paused, just as the copies were made.
+constexpr double kDragPerCostMax = 6, kDragIntervalSecondsMax = 60;
 
 // A commit takes some milliseconds, however short its epoch.
 constexpr double kEpochSecondsMin = 0.1;
@@ -103,11 +107,18 @@ void Checkpoints::start(const std::optional<CheckpointId>& restored) {
   work_s_ = work_since_due_s_ = 0;
 }
 
-void Checkpoints::add_work(double wall_s, std::span<const EpochCosts> costs,
+void Checkpoints::add_work(double wall_s, Duration length, std::span<const EpochCosts> costs,
                            std::span<const MachineInfo> machines) {
   work_s_ += wall_s;
   work_since_due_s_ += wall_s;
   last_epoch_s_ = wall_s;
+  const double length_s = to_seconds(length);
+  if (!is_dragged_) {
+    if (!making_ && length_s > 0) undragged_dilation_ = wall_s / length_s;
+  } else if (are_apart(machines) && undragged_dilation_ > 0) {
+    drag_s_ += wall_s - undragged_dilation_ * length_s;
+  }
+  is_dragged_ = making_.has_value();
   if (measured_) return;
   cost_s_ = 0;
   for (size_t i = 0; i < costs.size(); ++i)
@@ -120,6 +131,8 @@ bool Checkpoints::is_due() const {
   double interval_s = kIntervalSecondsMin;
   for (const auto& [work_per_cost, replay_s] : kSpacings)
     interval_s = std::max(interval_s, std::min(cost_s_ * work_per_cost, replay_s));
+  const double drag_s = std::min(drag_s_, kDragPerCostMax * cost_s_);
+  interval_s = std::max(interval_s, std::min(kSpacings[1].work_per_cost * drag_s, kDragIntervalSecondsMax));
   return work_since_due_s_ > 0 && work_since_due_s_ + last_epoch_s_ >= interval_s;
 }
 
@@ -150,7 +163,7 @@ void Checkpoints::begin(CheckpointId id, uint32_t parts, bool is_extra) {
 void Checkpoints::note_pause(double seconds) {
   if (making_) making_->pause_s = seconds;
   if (!making_ || !making_->is_extra) work_since_due_s_ = 0;
-  work_s_ = 0;
+  work_s_ = drag_s_ = 0;
 }
 
 bool Checkpoints::awaits_first_copy(const message::PartStored& stored) const {

@@ -24,7 +24,8 @@ class Checkpoints {
   // An incarnation is ready. It abandons any that was under way.
   void start(const std::optional<CheckpointId>& restored);
   // After each epoch. The lists are by partition.
-  void add_work(double wall_s, std::span<const EpochCosts> costs, std::span<const MachineInfo> machines);
+  void add_work(double wall_s, Duration length, std::span<const EpochCosts> costs,
+                std::span<const MachineInfo> machines);
   void tick(WallDuration at_work) { failures_.add_work(to_seconds(at_work)); }
   void on_failure_at_work() { failures_.on_failure(); }
 
@@ -109,6 +110,11 @@ class Checkpoints {
   FailureRate failures_;
   double cost_s_ = 0;
   bool measured_ = false;
+  // Between separate machines the copies also slow the epochs that they run beside, by far more than their
+  // processor time.
+  double drag_s_ = 0;
+  double undragged_dilation_ = 0;  // of the last epoch before the checkpoint
+  bool is_dragged_ = false;        // the epoch under way
   double last_epoch_s_ = 0;
   double work_s_ = 0;            // since the last one
   double work_since_due_s_ = 0;  // since the last that was not merely prudent

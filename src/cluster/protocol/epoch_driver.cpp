@@ -30,7 +30,7 @@ void EpochDriver::on_assigned() {
   next_epoch_ = run_.assignment.first_epoch();
   replay_until_ = run_.committer.history().epochs.size();
   reached_ = run_.assignment.start();
-  is_over_ = false;
+  is_over_ = is_warm_ = false;
   holdups_.clear();
   awaited_s_.clear();
   awaited_ = 0;
@@ -165,7 +165,8 @@ void EpochDriver::conclude(const Spent& spent, uint32_t recoveries) {
                    division.skew_bound,
                    recoveries};
 
-  run_.checkpoints.add_work(report.timing.wall_s, all, run_.workers.assigned_machines());
+  run_.checkpoints.add_work(report.timing.wall_s, report.end - reached_, all,
+                            run_.workers.assigned_machines());
   auto shifted = run_.moves.on_epoch(report.timing, costs, !is_in_new_work(), run_.clock.now());
   is_over_ = report.ending != Ending::kNone;
   if (ends_in_checkpoint_ && !is_over_) {
@@ -173,6 +174,7 @@ void EpochDriver::conclude(const Spent& spent, uint32_t recoveries) {
     report.checkpoint = {{next_epoch_, run_.assignment.incarnation()}, division.placement.owners};
   }
   if (is_in_new_work()) learn_from(report.end, all, costs);
+  is_warm_ = !shifted;
   if (shifted) {
     run_.assignment.on_shifted(std::move(*shifted));
     budget_ = std::max(budget_, full_budget_ / kFirstEpochsPerFull);

@@ -42,6 +42,8 @@ class EpochDriver {
   // The workers have finished all that they were told to, and the run is not over.
   bool is_between_epochs() const { return awaited_ == 0 && !is_over_; }
   void order();
+  // The placement is past its first epoch, in which hosts start and caches fill, and no shift is under way.
+  bool is_settled() const { return is_warm_ && !run_.moves.shift(); }
 
   // Returns whether the epoch has now ended everywhere.
   bool on_finished(PartitionId partition, message::Finished finished);
@@ -78,6 +80,7 @@ class EpochDriver {
   EpochNumber next_epoch_ = 0;  // to be ordered
   VirtualTime reached_;
   bool is_over_ = false;
+  bool is_warm_ = false;
   pacing::Holdups holdups_;  // since the last epoch finished
   std::map<PartitionId, double>
       awaited_s_;  // likewise: for one worker's records alone, or those that sit out

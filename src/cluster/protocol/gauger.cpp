@@ -20,9 +20,12 @@ std::map<std::string_view, size_t> Gauger::workers_by_machine() const {
   return counts;
 }
 
-void Gauger::tick(Incarnation incarnation, WallDuration now, std::span<const PartitionId> team) {
+void Gauger::tick(Incarnation incarnation, WallDuration now, std::span<const PartitionId> team,
+                  bool is_settled) {
+  has_been_settled_ &= is_settled;
   if (now < due_ || workers_.members().size() < kGaugedMin) return;
   due_ = now + kGaugeEvery;
+  const bool skips = !std::exchange(has_been_settled_, is_settled);
   auto counts = workers_by_machine();
   for (const auto& [id, member] : workers_.members()) {
     const size_t siblings = counts[member.machine.boot_id];
@@ -30,7 +33,7 @@ void Gauger::tick(Incarnation incarnation, WallDuration now, std::span<const Par
         member.partition && (team.empty() || std::ranges::binary_search(team, *member.partition));
     const bool probes = !plays && (siblings == 1 || member.machine.robbed > kRobbedToProbe);
     if (siblings <= kSiblingsMax && (plays || probes))
-      pool_.send(id, {incarnation, message::Gauge{now, probes}});
+      pool_.send(id, {incarnation, message::Gauge{now, probes, plays && skips}});
   }
 }
 
@@ -38,6 +41,8 @@ void Gauger::on_gauged(WorkerId worker, const message::Gauged& gauged, WallDurat
   RunWorkers::Member& member = workers_.members().at(worker);
   member.machine.robbed = gauged.robbed;
   member.machine.round_trip = std::min(member.machine.round_trip, now - gauged.asked);
+  // What a run then shows is stated as a share of that, so it must not change.
+  if (gauged.speed > 0 && workers_.assigned().empty()) member.machine.speed = gauged.speed;
   member.gauged_s = gauged.watched_s;
 }
 

@@ -12,7 +12,7 @@ class Gauger {
   Gauger(WorkerPool& pool, RunWorkers& workers) : pool_(pool), workers_(workers) {}
 
   // `team` has the partitions at work, if the run is given out.
-  void tick(Incarnation incarnation, WallDuration now, std::span<const PartitionId> team);
+  void tick(Incarnation incarnation, WallDuration now, std::span<const PartitionId> team, bool is_settled);
   void on_gauged(WorkerId worker, const message::Gauged& gauged, WallDuration now);
 
   // Whether a first choice among the machines would still be blind.
@@ -24,6 +24,7 @@ class Gauger {
   WorkerPool& pool_;
   RunWorkers& workers_;
   WallDuration due_{};
+  bool has_been_settled_ = false;  // since the last question
 };
 
 }  // namespace slowlight

@@ -1,6 +1,7 @@
 // What a coordinator's process and a worker say about the worker's machine.
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,10 @@ struct MachineInfo {
   }
 };
 
+inline bool are_apart(std::span<const MachineInfo> workers) {
+  return !workers.empty() && workers.front().boot_id != workers.back().boot_id;
+}
+
 namespace message {
 
 // ---- When its disk is full: see room_asker.hpp.
@@ -51,13 +56,15 @@ struct RoomChecked {
 struct Gauge {
   WallDuration asked{};
   bool probes = false;
-  void serialize(auto& archive) { archive(asked, probes); }
+  bool skips = false;  // the time since the last, in which the run's start or a shift has crowded its cores
+  void serialize(auto& archive) { archive(asked, probes, skips); }
 };
 
 struct Gauged {
   WallDuration asked{};
   double robbed = 0, watched_s = 0;
-  void serialize(auto& archive) { archive(asked, robbed, watched_s); }
+  double speed = 0;  // as in MachineInfo, but the mean of all its probes; zero before the first
+  void serialize(auto& archive) { archive(asked, robbed, watched_s, speed); }
 };
 
 // ---- For a sweep.

@@ -12,6 +12,8 @@ constexpr double kMoveSecondsMin = 1;
 constexpr double kMemoryToReturn = 1.25;
 // Until a shift has been timed: how much of a worker's memory one thread deals with in a second.
 constexpr double kShiftBytesPerSecond = 2e9;
+// Between separate machines the letters take longer than that, and the bodies' codecs must learn afresh.
+constexpr double kFarShiftBytesPerSecond = 500e6, kFarAftermath = 1.3;
 // What one costs besides, in cold caches and short epochs.
 constexpr double kShiftSecondsMin = 0.1;
 // A machine that has given way gets no work for so many times a move's cost, and four times as long each
@@ -193,6 +195,14 @@ bool MovePlanner::plan_size(const Epoch& epoch, double move_s) {
   return true;
 }
 
+double MovePlanner::shift_cost_s(const EpochCosts& any) const {
+  const std::vector<MachineInfo>& machines = workers_.assigned_machines();
+  const double rate = are_apart(machines) ? kFarShiftBytesPerSecond
+                                          : kShiftBytesPerSecond * std::max(machines.front().threads, 1U);
+  return shift_s_.value_or(any.memory_bytes / rate) * (are_apart(machines) ? kFarAftermath : 1) +
+         kShiftSecondsMin;
+}
+
 bool MovePlanner::plan_remedy(const Epoch& epoch, double move_s, bool may_go_back) {
   std::vector<WorkerId> spares = workers_.ranked();
   std::erase_if(spares, [this](WorkerId worker) {
@@ -200,9 +210,7 @@ bool MovePlanner::plan_remedy(const Epoch& epoch, double move_s, bool may_go_bac
     return member.partition || member.is_too_small || is_resting(worker);
   });
   if (workers_.assigned().size() < workers_wanted()) spares.clear();  // they are about to get work anyway
-  const double guess_s = epoch.costs.front().memory_bytes / kShiftBytesPerSecond /
-                         std::max(workers_.assigned_machines().front().threads, 1U);
-  Partitioner::Prospects prospects{shift_s_.value_or(guess_s) + kShiftSecondsMin, move_s, {}, chooses_size()};
+  Partitioner::Prospects prospects{shift_cost_s(epoch.costs.front()), move_s, {}, chooses_size()};
   for (const WorkerId spare : spares) prospects.spares.push_back(workers_.machine(spare));
   for (const WorkerId worker : workers_.assigned())
     prospects.robbed.push_back(workers_.machine(worker).robbed);

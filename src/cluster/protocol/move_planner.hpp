@@ -105,6 +105,7 @@ class MovePlanner {
   bool plan_for_memory(std::span<const EpochCosts> costs);
   bool plan_size(const Epoch& epoch, double move_s);
   bool plan_remedy(const Epoch& epoch, double move_s, bool may_go_back);
+  double shift_cost_s(const EpochCosts& any) const;
   std::string describe_shift(const placement::Team& team) const;
   bool is_resting(WorkerId worker) const;
   void end_rests();

@@ -361,7 +361,7 @@ void Worker::on(message::Probe& probe) {
 
 void Worker::on(message::Gauge& gauge) {
   message::Gauged answer{gauge.asked};
-  machine_.read_gauge(gauge.probes, answer);
+  machine_.read_gauge(gauge, answer);
   reply(answer);
 }
 

@@ -72,7 +72,7 @@ class Worker {
     virtual void exit(bool success) = 0;
     // For how long a call to its disk has been under way.
     virtual WallDuration disk_stalled() const { return {}; }
-    virtual void read_gauge(bool /*probes*/, message::Gauged& /*answer*/) {}
+    virtual void read_gauge(const message::Gauge&, message::Gauged& /*answer*/) {}
     // Those to its disk, if they can wait for room.
     virtual WaitingWrites* waiting_writes() { return nullptr; }
     // How much of a checkpoint of so many elements may wait in memory. The usual host's part is within that,

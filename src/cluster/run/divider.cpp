@@ -19,6 +19,10 @@ constexpr double kMemoryToGrow = 1.75;
 // Assumed of separate machines until it is measured. See journal/sixty-four-machines.md.
 constexpr Duration kFarRoundCost = 36us;
 
+// Of several that have yet to work, some will be slower than they claim.
+constexpr double kUntried = 0.9;
+constexpr double kCapacityMemorySeconds = 8;
+
 // One that sits out and still holds the run up, by its disk or its link, leaves once that has cost so much.
 constexpr double kIdleStallSeconds = 2, kIdleStallNoise = 0.15;
 
@@ -95,7 +99,7 @@ std::vector<placement::Selector::Candidate> Divider::candidates() const {
   std::vector<placement::Selector::Candidate> all;
   for (size_t id = 0; id < machines_.size(); ++id) {
     const MachineInfo& machine = machines_[id];
-    all.push_back({claimed_[id], machine.robbed, static_cast<double>(machine.memory_bytes),
+    all.push_back({calm_[id], machine.robbed, static_cast<double>(machine.memory_bytes),
                    numbers.try_emplace(machine.boot_id, id).first->second});
   }
   return all;
@@ -105,9 +109,7 @@ std::vector<placement::Selector::Candidate> Divider::candidates() const {
 placement::Selector::Grain Divider::grain_of(const placement::Placement& placement) const {
   const auto& tree = topology_.fat_tree();
   const uint32_t racks = tree ? tree->pods * tree->racks_per_pod : 0;
-  const bool has_whole_pods =
-      placement.cut == Cut::kPods && placement.stride > 2 * placement.lookahead.value_or(placement.stride);
-  if (has_whole_pods) return {layout_.pods(), placement.stride};
+  if (placement.needs_whole_pods()) return {layout_.pods(), placement.stride};
   return {racks >= machines_.size() || placement.cut == Cut::kPlanes ? racks : topology_.hosts(),
           placement.stride};
 }
@@ -156,6 +158,9 @@ Division Divider::divide(std::span<const MachineInfo> machines) {
   machines_.assign(machines.begin(), machines.end());
   claimed_ = claimed;
   known_ = capacities;
+  calm_ = claimed;
+  for (double& capacity : calm_) capacity *= kUntried;
+  is_warm_ = false;
   idle_stalls_s_.assign(machines.size(), 0);
   if (!stays) placement_ = first_placement();
   Division division = with_bound(placement_);
@@ -186,7 +191,7 @@ void Divider::note_rounds(Duration length, std::span<const EpochCosts> costs) {
 
 Duration Divider::round_cost(size_t machines) const {
   if (experiment_.sync == SyncMode::kStrict) return {};  // whose strides hardly differ
-  if (lone_round_cost_s_ == 0 && machines_.front().boot_id != machines_.back().boot_id) return kFarRoundCost;
+  if (lone_round_cost_s_ == 0 && are_apart(machines_)) return kFarRoundCost;
   return std::chrono::ceil<Duration>(std::min(lone_round_cost_s_ * machines, 1.0) * 1.0s);
 }
 
@@ -206,6 +211,7 @@ double Divider::stride_on(std::span<const MachineInfo> machines) {
 
 void Divider::on_shifted(const placement::Placement& placement) {
   placement_ = placement;
+  is_warm_ = false;
   if (placement.team() == team_) return balancer_.follow(placement.among_team());
   known_ = as_known(machines_, claimed_);
   start_balancer();
@@ -213,7 +219,7 @@ void Divider::on_shifted(const placement::Placement& placement) {
 
 std::optional<placement::Placement> Divider::regroup(const placement::Team& team) const {
   std::vector<double> capacities(machines_.size());
-  for (const PartitionId id : team) capacities[id] = claimed_[id];
+  for (const PartitionId id : team) capacities[id] = calm_[id];
   auto next = placement::regroup(layout_, placement_, capacities, loads_);
   return next && next->team() != team_ ? next : std::nullopt;
 }
@@ -251,6 +257,47 @@ void Divider::name_idle_laggards(const EpochCosts& any, std::vector<placement::L
 
 // Whatever a change of the team can mend is left to that, since it costs no restore. But a spare that waits
 // anyway takes the place of one that is robbed, as long as nobody sits out.
+void Divider::select(Duration length, std::span<const EpochCosts> costs, const Prospects& prospects,
+                     double left_s, placement::Balancer::Remedy& remedy) {
+  for (size_t id = 0; id < machines_.size(); ++id) machines_[id].robbed = prospects.robbed.at(id);
+  // A placement's first epoch says little of the rest.
+  if (!std::exchange(is_warm_, true)) return;
+  for (size_t place = 0; place < team_.size(); ++place) {
+    const PartitionId id = team_[place];
+    const double shown = balancer_.capacities()[place], wall_s = costs.front().wall_s;
+    const double unrobbed = std::min(shown * (1 + machines_[id].robbed), std::max(shown, claimed_[id]));
+    calm_[id] += (unrobbed - calm_[id]) * wall_s / (wall_s + kCapacityMemorySeconds);
+  }
+  const auto field = candidates();
+  const bool has_bench = team_.size() < machines_.size();
+  const bool uses_spares = !has_bench && !prospects.spares.empty();
+  if (!uses_spares) {
+    std::erase_if(remedy.laggards, [&](const placement::Laggard& laggard) {
+      if (selector_.is_robbed(field, laggard.partition)) return true;
+      const bool gives_way = has_bench && !laggard.is_choked;
+      if (gives_way) selector_.blame(laggard.partition);
+      return gives_way;
+    });
+  }
+  const auto team =
+      selector_.observe(field, team_, length, costs,
+                        {uses_spares ? prospects.move_s : prospects.shift_s, left_s, grain_of(placement_)});
+  if (!uses_spares) {
+    if (selector_.is_in_doubt()) remedy.shares.reset();
+    if (auto shares = team ? regroup(*team) : std::nullopt) return void(remedy.shares = std::move(shares));
+  } else if (team && remedy.laggards.empty()) {
+    for (const PartitionId id : team_) {
+      if (!std::ranges::binary_search(*team, id) && selector_.is_robbed(field, id))
+        remedy.laggards.push_back({id, /*needs_spare=*/true});
+    }
+  }
+  if (!remedy.shares) return;
+  const placement::Team left = remedy.shares->team();
+  for (const PartitionId id : team_) {
+    if (!std::ranges::binary_search(left, id)) selector_.blame(id);
+  }
+}
+
 placement::Balancer::Remedy Divider::review(VirtualTime start, VirtualTime end,
                                             std::span<const EpochCosts> all, const Prospects& prospects) {
   if (draws_) return drawn_remedy();
@@ -259,33 +306,11 @@ placement::Balancer::Remedy Divider::review(VirtualTime start, VirtualTime end,
   note_rounds(end - start, costs);
   const double left_s = wall_s_left(start, end, costs);
   auto remedy = balance(costs, prospects, left_s);
-  const bool has_bench = team_.size() < machines_.size(),
-             uses_spares = !has_bench && !prospects.spares.empty();
-  may_lack_room_ = has_bench && picks_team_ && std::ranges::any_of(team_, [&](PartitionId id) {
-                     return kMemoryToGrow * all[id].memory_bytes > machines_[id].memory_bytes;
-                   });
-  if (picks_team_ && machines_.size() > 2) {
-    for (size_t id = 0; id < machines_.size(); ++id) machines_[id].robbed = prospects.robbed.at(id);
-    const auto field = candidates();
-    std::erase_if(remedy.laggards, [&](const placement::Laggard& laggard) {
-      if (uses_spares) return false;
-      if (selector_.is_robbed(field, laggard.partition)) return true;
-      const bool gives_way = has_bench && !laggard.is_choked;
-      if (gives_way) selector_.blame(laggard.partition);
-      return gives_way;
-    });
-    for (const PartitionId id : remedy.shares ? team_ : placement::Team{}) {
-      if (std::ranges::count(remedy.shares.value().owners, id) == 0) selector_.blame(id);
-    }
-    const auto team =
-        selector_.observe(field, team_, end - start, costs,
-                          {uses_spares ? prospects.move_s : prospects.shift_s, left_s, grain_of(placement_)});
-    for (const PartitionId id : team&& uses_spares&& remedy.laggards.empty() ? team_ : placement::Team{}) {
-      if (!std::ranges::binary_search(team.value(), id) && selector_.is_robbed(field, id))
-        remedy.laggards.push_back({id, /*needs_spare=*/true});
-    }
-    if (auto shares = team && !uses_spares ? regroup(*team) : std::nullopt) remedy.shares = std::move(shares);
-  }
+  may_lack_room_ =
+      team_.size() < machines_.size() && picks_team_ && std::ranges::any_of(team_, [&](PartitionId id) {
+        return kMemoryToGrow * all[id].memory_bytes > machines_[id].memory_bytes;
+      });
+  if (picks_team_ && machines_.size() > 2) select(end - start, costs, prospects, left_s, remedy);
   name_idle_laggards(all[team_.front()], remedy.laggards);
 
   if (remedy.shares && !has_room_for(*remedy.shares, all)) remedy.shares.reset();

@@ -48,6 +48,8 @@ class Divider final : public Partitioner {
   std::optional<placement::Placement> regroup(const placement::Team& team) const;
   placement::Balancer::Remedy balance(std::span<const EpochCosts> costs, const Prospects& prospects,
                                       double left_s);
+  void select(Duration length, std::span<const EpochCosts> costs, const Prospects& prospects, double left_s,
+              placement::Balancer::Remedy& remedy);
   void name_idle_laggards(const EpochCosts& any, std::vector<placement::Laggard>& laggards);
   placement::Balancer::Remedy drawn_remedy();
   bool has_room_for(const placement::Placement& shares, std::span<const EpochCosts> costs) const;
@@ -64,6 +66,8 @@ class Divider final : public Partitioner {
   bool may_lack_room_ = false;  // because some sit out
   std::vector<MachineInfo> machines_;
   std::vector<double> claimed_, known_;  // their capacities; the Balancer knows better of the team
+  std::vector<double> calm_;             // what each has shown, without what it was robbed of
+  bool is_warm_ = false;                 // the placement has had an epoch
   std::vector<double> idle_stalls_s_;    // what each has cost the run while it sat out, less some noise
   placement::Placement placement_;
   placement::Team team_;

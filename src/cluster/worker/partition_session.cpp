@@ -1,6 +1,7 @@
 #include "cluster/worker/partition_session.hpp"
 
 #include <asio/post.hpp>
+#include <numeric>
 #include <set>
 
 #include "cluster/monitor/machine_facts.hpp"
@@ -137,7 +138,9 @@ EpochResult PartitionSession::run_and_shift(const EpochOrder& order, PageStore* 
     }
     return inputs.traffic();
   };
-  const PartitionRun::Shift shift{std::move(placement), take_flows};
+  const uint32_t all_threads = std::reduce(briefing_.threads.begin(), briefing_.threads.end());
+  const PartitionRun::Shift shift{std::move(placement), take_flows,
+                                  /*is_far=*/briefing_.machine_threads.at(self_) < all_threads};
   return run_->run_epoch(order, pages, &shift);
 }
 

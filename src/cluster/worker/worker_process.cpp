@@ -261,9 +261,9 @@ class WorkerProcess final : private Membership {
   }
 
   WallDuration disk_stalled() const override { return watch_.stalled(); }
-  void read_gauge(bool probes, message::Gauged& answer) override {
-    const CoreGauge::Reading reading = gauge_.read(probes);
-    answer = {answer.asked, reading.robbed, reading.watched_s};
+  void read_gauge(const message::Gauge& asked, message::Gauged& answer) override {
+    const CoreGauge::Reading reading = gauge_.read(asked.probes, asked.skips);
+    answer = {answer.asked, reading.robbed, reading.watched_s, options_.is_local() ? 0 : reading.speed};
   }
   WaitingWrites* waiting_writes() override { return &room_; }
   void forget_inputs() override { inputs_.clear(); }

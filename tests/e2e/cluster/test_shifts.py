@@ -1,14 +1,21 @@
 """Elements change workers within an incarnation, and no result shows it."""
+import contextlib
+import csv
 import random
+import signal
+import subprocess
+import threading
+import time
 
 import pytest
 
-from harness import fat_tree, flow_experiment, program, wait_until
+from harness import fat_tree, flow_experiment, program, slowlight, wait_until
 from machines import (BRISK, MS, Machines, assert_whole, await_progress, events, family, kill, loaded,
                       results, shifting, while_alive)
 
 # Two more processes, with a full pipe between them.
 PIPE = "i=0; while :; do i=$((i + 1)); echo $i; done | while read i; do echo $i; sleep 0.0005; done"
+OWN_NAME = ["unshare", "--uts", "sh", "-c", 'hostname "$0" && exec "$@"']
 KINDS = {
     "strict": {},
     "causal": {"sync": "causal", "switch": {"port_buffer": "30kB"}},
@@ -48,3 +55,51 @@ def test_a_shift_calls_no_roll_and_leaves_no_process_behind(lab):
     wait_until(lambda: sum(len(family(worker.pid)) for worker in workers) <= 32 + 3 * 3)
     logs = [path.read_text() for path in lab.path.glob("process*.log")]
     assert sum(log.count("running partition") for log in logs) == 3
+
+
+@contextlib.contextmanager
+def robbed(*pids):
+    """Leaves these processes a tenth of the time."""
+    over = threading.Event()
+
+    def rob():
+        while not over.wait(0.008):
+            kill(*pids, signum=signal.SIGSTOP)
+            time.sleep(0.072)
+            kill(*pids, signum=signal.SIGCONT)
+
+    robber = threading.Thread(target=rob)
+    robber.start()
+    try:
+        yield
+    finally:
+        over.set()
+        robber.join()
+
+
+def test_a_robbed_machine_sits_out_and_is_taken_back_with_no_restore(lab):
+    """Two pods need two of the three, each of which has a name of its own."""
+    if subprocess.run([*OWN_NAME, "a", "true"], capture_output=True).returncode != 0:
+        pytest.skip("this kernel gives a process no name of its own")
+    settings = flow_experiment("100s", stop="100s", sync="causal", topology=fat_tree(2, 2, 4))
+    machines = Machines(lab)
+    for name in range(3):
+        machines.add(name, prefix=[*OWN_NAME, f"machine{name}"])
+    output = machines.start(settings, 3)
+    pids = await_progress(output, 1)
+
+    def team():
+        rows = [row for row in csv.DictReader((output.path / "partitions.csv").read_text().splitlines())
+                if row["busy"]]
+        whole = [row for row in rows if int(row["epoch"]) == max(int(rows[-1]["epoch"]) - 1, 0)]
+        return {int(row["partition"]) for row in whole if row["windows"] != "0"}
+
+    first = min(while_alive(output, team))
+    with robbed(pids[first]):
+        while_alive(output, lambda: len(team()) == 2 and first not in team())
+    with robbed(pids[min(team())]):
+        while_alive(output, lambda: first in team())
+    output.process.terminate()
+    output.process.wait()
+    assert "2 of the 3 workers start" in events(output) and "restoring" not in events(output)
+    slowlight("verify", output.path)
