@@ -50,11 +50,6 @@ Terms best_terms(uint32_t machines, double frames, double bytes, const NetworkCo
   return std::ranges::min(options, {}, [&](const Terms& terms) { return cost_of(terms, network); });
 }
 
-// How far the slowest of the machines lies above their mean, in units of the scatter of one host's second.
-double straggling(const Partitioning& shape) {
-  return std::sqrt(2 * std::log(shape.machines) * shape.machines / shape.hosts / shape.stride_s);
-}
-
 // The peers other than neighbours that a machine has bodies for. A host has about two partners at a time.
 double strangers_of(const Partitioning& shape) {
   return std::min(shape.machines - 1 - shape.neighbours, 2 * shape.hosts / shape.machines);
@@ -63,17 +58,26 @@ double strangers_of(const Partitioning& shape) {
 // The slowest machine may find the others' frames waiting for it, but must still send its own.
 double loaded_exchange_s(const Sample& sample) { return std::max(sample.exchange_s, sample.latency_s / 2); }
 
-double interpolate(const std::map<uint32_t, double>& by_size, uint32_t machines) {
-  if (machines == 1 || by_size.empty()) return 1;
-  const auto above = by_size.lower_bound(machines);
-  if (above == by_size.begin()) return above->second;
-  const auto below = std::prev(above);
-  if (above == by_size.end()) return below->second;
-  return std::lerp(below->second, above->second,
-                   std::log(1.0 * machines / below->first) / std::log(1.0 * above->first / below->first));
+pacing::Size size_of(const Partitioning& shape, double threads) {
+  return {shape.machines, threads * shape.machines, shape.window_s(), shape.imbalance, shape.can_work_ahead};
 }
 
-double crossing(uint32_t machines) { return 1 - 1.0 / machines; }
+pacing::Pace pace_of(const Sample& sample, const Partitioning& shape) {
+  const double windows = 1 / sample.stride_s;
+  const double busiest_s = std::min(sample.compute_s * shape.imbalance, sample.critical_s);
+  if (sample.machines == 1) return {busiest_s * windows};
+  const double exchange_s = loaded_exchange_s(sample), latency_s = std::min(sample.latency_s, exchange_s);
+  const pacing::Pace pace{busiest_s * windows, (sample.critical_s - busiest_s) * windows, latency_s * windows,
+                          (exchange_s - latency_s) * windows};
+  return sample.worked_ahead ? pace.without_working_ahead(sample.latency_s * windows) : pace;
+}
+
+// Exact for any power law.
+double between(double below, double above, double share) {
+  return std::min(below, above) > 0 ? below * std::pow(above / below, share) : std::lerp(below, above, share);
+}
+
+using pacing::crossing;
 
 }  // namespace
 
@@ -88,45 +92,30 @@ void Partitioning::follow(const Sample& sample, const Partitioning& sampled) {
 }
 
 CostModel::CostModel(std::span<const Sample> samples, std::span<const Partitioning> shapes) {
-  fit_compute(samples, shapes);
+  fit_traffic(samples, shapes);
   fit_network(samples);
   fit_memory_and_setup(samples);
   for (size_t i = 0; i < samples.size(); ++i) {
-    const Sample& sample = samples[i];
-    if (sample.machines == 1) continue;
     Partitioning shape = shapes[i];
-    shape.follow(sample, shapes[i]);
-    const WindowCost cost = modelled(shape, sample.threads, network_);
-    compute_corrections_[shape.machines] = by_stride_[shape.stride_s][shape.machines] =
-        sample.critical_s / cost.compute_s;
-    exchange_corrections_[shape.machines] =
-        loaded_exchange_s(sample) / (cost.idle_exchange_s + cost.load_exchange_s);
+    shape.follow(samples[i], shapes[i]);
+    known_.push_back({size_of(shape, samples[i].threads), pace_of(samples[i], shape), shape.stride_s});
   }
+  std::ranges::sort(known_, {}, [](const Known& known) { return known.size.machines; });
 }
 
-void CostModel::fit_compute(std::span<const Sample> samples, std::span<const Partitioning> shapes) {
-  double several = 0, straggling_sum = 0, strangers = 0, stranger_frames = 0;
+void CostModel::fit_traffic(std::span<const Sample> samples, std::span<const Partitioning> shapes) {
+  double several = 0, strangers = 0, stranger_frames = 0;
   for (size_t i = 0; i < samples.size(); ++i) {
     const Sample& sample = samples[i];
-    const double core_s = sample.compute_s * sample.threads * sample.machines / sample.stride_s;
-    if (sample.machines == 1) {
-      lone_core_s_ = core_s;
-      continue;
-    }
+    if (sample.machines == 1) continue;
     ++several;
-    core_s_ += core_s;
     bytes_ += sample.bytes * sample.machines / crossing(sample.machines) / sample.stride_s;
-    scatter_ += std::max(0.0, sample.critical_s / sample.compute_s - shapes[i].imbalance);
-    straggling_sum += straggling(shapes[i]);
     strangers += strangers_of(shapes[i]);
     stranger_frames += std::clamp(sample.frames - shapes[i].neighbours, 0.0, strangers_of(shapes[i]));
   }
   if (several == 0) return;
-  core_s_ /= several;
   bytes_ /= several;
-  scatter_ /= straggling_sum;
   stranger_share_ = strangers >= 1 ? stranger_frames / strangers : kStrangerShareDefault;
-  if (lone_core_s_ == 0) lone_core_s_ = core_s_;
 }
 
 // Least relative squares, one cost at a time, each kept above what no network beats. Which shape is cheapest
@@ -167,29 +156,45 @@ void CostModel::fit_memory_and_setup(std::span<const Sample> samples) {
   memory_shared_ = std::max(0.0, few.memory_bytes - few.machines * memory_each_);
 }
 
-// Shorter windows wake hosts more often, so only samples of a like partitioning say what compute costs.
-WindowCost CostModel::window(const Partitioning& shape, double threads,
-                             const std::optional<NetworkCosts>& other) const {
-  WindowCost cost = modelled(shape, threads, other.value_or(network_));
-  const auto alike = by_stride_.find(shape.stride_s);
-  cost.compute_s *=
-      interpolate(alike != by_stride_.end() ? alike->second : compute_corrections_, shape.machines);
-  if (other) return cost;
-  for (double* part : {&cost.idle_exchange_s, &cost.load_exchange_s, &cost.bandwidth_s})
-    *part *= interpolate(exchange_corrections_, shape.machines);
-  return cost;
+// Shorter windows wake hosts more often, so samples of a like partitioning are preferred to nearer ones.
+pacing::Pace CostModel::pace_on(const pacing::Size& size, double cut_stride_s,
+                                pacing::Tenancy tenancy) const {
+  const auto likeness = [&](const Known& known) {
+    return std::pair((known.size.machines == 1) == (size.machines == 1), known.cut_stride_s == cut_stride_s);
+  };
+  const auto best = likeness(std::ranges::max(known_, {}, likeness));
+  const Known *below = nullptr, *above = nullptr;
+  for (const Known& known : known_) {
+    if (likeness(known) != best) continue;
+    if (below == nullptr || known.size.machines <= size.machines) below = &known;
+    if (above == nullptr || above->size.machines < size.machines) above = &known;
+  }
+  const pacing::Pace low = below->pace.scaled(below->size, size, tenancy);
+  if (below == above) return low;
+  const pacing::Pace high = above->pace.scaled(above->size, size, tenancy);
+  const double share = std::log(1.0 * size.machines / below->size.machines) /
+                       std::log(1.0 * above->size.machines / below->size.machines);
+  return {between(low.compute, high.compute, share), between(low.chance, high.chance, share),
+          between(low.latency, high.latency, share), between(low.bandwidth, high.bandwidth, share)};
 }
 
-WindowCost CostModel::modelled(const Partitioning& shape, double threads, const NetworkCosts& network) const {
-  if (shape.machines == 1) return {.compute_s = lone_core_s_ * shape.window_s() / threads};
-  const double frames = shape.neighbours + stranger_share_ * strangers_of(shape);
-  const double bytes = bytes_ * shape.window_s() * crossing(shape.machines) / shape.machines;
-  const double idle_s = cost_of(best_terms(shape.machines, 0, 0, network), network);
-  return {.compute_s = core_s_ * shape.window_s() / (threads * shape.machines) *
-                       (shape.imbalance + scatter_ * straggling(shape)),
-          .idle_exchange_s = idle_s,
-          .load_exchange_s = cost_of(best_terms(shape.machines, frames, bytes, network), network) - idle_s,
-          .bandwidth_s = bytes * network.byte_s};
+WindowCost CostModel::window(const Partitioning& shape, double threads,
+                             const std::optional<NetworkCosts>& other) const {
+  const pacing::Size size = size_of(shape, threads);
+  const double window_s = shape.window_s();
+  const double bytes = bytes_ * window_s * crossing(shape.machines) / shape.machines;
+  pacing::Pace pace = pace_on(size, shape.stride_s, other ? pacing::Tenancy::kOwn : pacing::Tenancy::kShared);
+  if (other && shape.machines > 1) {
+    const double frames = shape.neighbours + stranger_share_ * strangers_of(shape);
+    pace.latency = cost_of(best_terms(shape.machines, 0, 0, *other), *other) / window_s;
+    pace.bandwidth =
+        cost_of(best_terms(shape.machines, frames, bytes, *other), *other) / window_s - pace.latency;
+  }
+  pace = pace.at_best(size);
+  return {.compute_s = (pace.compute + pace.chance) * window_s,
+          .idle_exchange_s = pace.latency * window_s,
+          .load_exchange_s = pace.bandwidth * window_s,
+          .bandwidth_s = std::min(bytes * other.value_or(network_).byte_s, pace.bandwidth * window_s)};
 }
 
 }  // namespace slowlight

@@ -2,17 +2,17 @@
 //
 //   window = the slowest machine's compute + hops x hop + frames x message + bytes x byte
 //
-// Compute is the measured total, shared out, times an imbalance that grows as each machine's share gets
-// small. The network's three costs are fitted to the measured exchanges, bare and loaded, or are given.
-// Whatever that leaves unexplained at the sampled sizes is interpolated between them.
+// The nearest samples below and above are each scaled by the model of scaling.hpp, and the result lies
+// between the two. For a network that is only described, the exchange follows from its three costs instead.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/rate.hpp"
 #include "plan/sample.hpp"
+#include "sync/pacing/scaling.hpp"
 
 namespace slowlight {
 
@@ -33,6 +33,7 @@ struct Partitioning {
   double stride_s = 0;         // that a busy window gains under this kind of partitioning
   double paused_stride_s = 0;  // and that it gains while cores pause
   double sparseness = 1;       // a window gains this many strides
+  bool can_work_ahead = false;
 
   // Sets that from a sample, and what it was partitioned into.
   void follow(const Sample& sample, const Partitioning& sampled);
@@ -64,22 +65,21 @@ class CostModel {
   double setup_s(uint32_t machines) const { return setup_fixed_s_ + setup_shared_s_ / machines; }
 
  private:
-  // Measured over modelled, by sampled size from two up.
-  using Corrections = std::map<uint32_t, double>;
+  struct Known {
+    pacing::Size size;
+    pacing::Pace pace;    // without working ahead
+    double cut_stride_s;  // the partitioning's own
+  };
 
-  WindowCost modelled(const Partitioning& shape, double threads, const NetworkCosts& network) const;
-  void fit_compute(std::span<const Sample> samples, std::span<const Partitioning> shapes);
+  pacing::Pace pace_on(const pacing::Size& size, double cut_stride_s, pacing::Tenancy tenancy) const;
+  void fit_traffic(std::span<const Sample> samples, std::span<const Partitioning> shapes);
   void fit_network(std::span<const Sample> samples);
   void fit_memory_and_setup(std::span<const Sample> samples);
 
-  double lone_core_s_ = 0;     // for a virtual second on one machine
-  double core_s_ = 0;          // the same, on several
-  double scatter_ = 0;         // of a host's work from window to window, relative to its mean
+  std::vector<Known> known_;   // by rising size
   double bytes_ = 0;           // that would cross in a virtual second if every packet did
   double stranger_share_ = 0;  // of the peers that are not neighbours, those that get a frame in a window
   NetworkCosts network_;
-  Corrections compute_corrections_, exchange_corrections_;
-  std::map<double, Corrections> by_stride_;  // those of compute again, by the partitioning's own stride
   double memory_each_ = 0, memory_shared_ = 0;
   double setup_fixed_s_ = 0, setup_shared_s_ = 0;
 };

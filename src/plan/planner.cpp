@@ -6,6 +6,7 @@
 
 #include "base/seconds.hpp"
 #include "placement/placement.hpp"
+#include "sync/window/schedule.hpp"
 
 namespace slowlight {
 namespace {
@@ -136,7 +137,9 @@ Partitioning partitioning_of(const Experiment& experiment, const Layout& layout,
           static_cast<double>(pairs.size()) / machines,
           placement.imbalance(capacities, loads),
           to_seconds(placement.stride),
-          to_seconds(placement.cut == Cut::kPlanes ? placement.stride : placement.lookahead.value_or(0s))};
+          to_seconds(placement.cut == Cut::kPlanes ? placement.stride : placement.lookahead.value_or(0s)),
+          1,
+          placement.can_work_ahead(layout) && machines <= window::kFullMeshUpTo};
 }
 
 Plan make_plan(const LoadedExperiment& loaded, Cluster& cluster, const PlanOptions& options,

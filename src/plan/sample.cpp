@@ -9,6 +9,7 @@
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/local_disk.hpp"
 #include "sync/pacing/cost_table.hpp"
+#include "sync/window/schedule.hpp"
 
 namespace slowlight {
 namespace {
@@ -68,6 +69,7 @@ Sample read_sample(const Path& output, VirtualTime load_start, double threads) {
   for (double* sum :
        {&sample.compute_s, &sample.critical_s, &sample.exchange_s, &sample.frames, &sample.bytes})
     *sum /= windows;
+  sample.worked_ahead = window::is_working_ahead(rows.back().costs.shape);
   sample.latency_s = median(latencies);
   sample.flow_bytes_per_s =
       bytes_delivered(output, rows.front().start) / to_seconds(end - rows.front().start);

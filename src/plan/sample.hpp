@@ -20,6 +20,7 @@ struct Sample {
   double flow_bytes_per_s = 0;  // delivered in a second of virtual time, in all
   double memory_bytes = 0;      // on all machines
   double setup_s = 0;
+  bool worked_ahead = false;
 };
 
 // Leaves out the first epochs after `load_start`, in which memory is touched for the first time and the links

@@ -41,11 +41,7 @@ struct PartitionPlan {
            (placement.cut == Cut::kPlanes || placement.stride > placement.lookahead);
   }
 
-  // Only whole pods gain enough for two slices (slicer.hpp), and only if no census limits the window.
-  bool can_work_ahead() const {
-    return is_causal() && !alone() && !layout.has_two_forms() && !layout.whole_switches() &&
-           placement.stride > 2 * placement.lookahead.value_or(placement.stride);
-  }
+  bool can_work_ahead() const { return is_causal() && !alone() && placement.can_work_ahead(layout); }
 
   const Experiment& experiment;
   const PartitionId partition;  // among all

@@ -57,9 +57,9 @@ TEST(CostModel, a_finer_cut_s_costs_say_nothing_about_whole_pods) {
   std::array samples = {sample_for(32), sample_for(4)};
   std::array partitionings = {partitioning_for(32), partitioning_for(4)};
   samples[0].stride_s = partitionings[0].stride_s = 1e-6;  // and so twice the compute for a virtual second
-  EXPECT_NEAR(
-      CostModel(samples, partitionings).window(partitioning_for(16), 2).compute_s / sample_for(16).compute_s,
-      1, 0.01);
+  const CostModel by_pods(std::array{samples[1]}, std::array{partitionings[1]});
+  EXPECT_DOUBLE_EQ(CostModel(samples, partitionings).window(partitioning_for(16), 2).compute_s,
+                   by_pods.window(partitioning_for(16), 2).compute_s);
 }
 
 TEST(CostModel, an_idle_exchange_grows_far_slower_than_the_cluster) {

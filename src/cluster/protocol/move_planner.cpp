@@ -186,8 +186,11 @@ bool MovePlanner::plan_size(const Epoch& epoch, double move_s) {
   const auto stride_on = [&](uint32_t size) {
     return partitioner_.stride_on(std::span(machines).first(size));
   };
-  const auto choice =
-      sizer_->observe(end - start, costs, {machines, settings_.likely_left(end), move_s, stride_on});
+  const auto can_work_ahead_on = [&](uint32_t size) {
+    return partitioner_.can_work_ahead_on(std::span(machines).first(size));
+  };
+  const auto choice = sizer_->observe(
+      end - start, costs, {machines, settings_.likely_left(end), move_s, stride_on, can_work_ahead_on});
   if (!choice || (has_bench && kFarFewer * choice->size > team.size())) return false;
   log_.notify(fmt::format("going on with {} of the {} machines: {}", choice->size,
                           std::max(machines.size(), all.size()), choice->why));

@@ -26,10 +26,6 @@ constexpr double kRise = 1.3;
 constexpr double kLoadRatioMax = 4;
 constexpr double kPacketsMin = 1000;
 
-// The model. Each machine's work shrinks more slowly than its share, since every window has a price. A lone
-// machine has no windows, and encodes nothing.
-constexpr double kComputeExponent = 0.8;
-constexpr double kLoneShare = 0.6;
 // The model may be wrong by this much in a size's favour, and less with each size that has been tried.
 constexpr double kDoubt = 0.25;
 // What a lone machine saves varies more. But from many machines, a wrong move to one is too dear to risk.
@@ -66,20 +62,11 @@ bool hold(std::span<const MachineInfo> machines, double memory_bytes) {
 Sizer::Sample Sizer::Sample::at_load_of(const Sample& now) const {
   const double ratio = std::max(now.packets, kPacketsMin) / std::max(packets, kPacketsMin);
   Sample scaled = *this;
-  for (double* part : {&scaled.compute, &scaled.imbalance, &scaled.bandwidth}) *part *= ratio;
+  for (pacing::Pace* pace : {&scaled.paces.measured, &scaled.paces.plain}) {
+    for (double* part : {&pace->compute, &pace->chance, &pace->bandwidth}) *part *= ratio;
+  }
   if (ratio > kLoadRatioMax || ratio < 1 / kLoadRatioMax) scaled.size = 0;
   return scaled;
-}
-
-double Sizer::Sample::dilation_on(uint32_t other, double other_capacity) const {
-  const double scale = capacity / other_capacity;
-  const double work = compute * std::pow(scale, kComputeExponent);
-  if (other == 1) return work * kLoneShare;
-  if (size == 1) return work / kLoneShare;  // an exchange has yet to be timed
-  const auto crossing = [](double count) { return 1 - 1 / count; };
-  return work + imbalance * crossing(other) / crossing(size) +
-         bandwidth * size / other * crossing(other) / crossing(size) +
-         latency * std::log(2.0 * other) / std::log(2.0 * size);
 }
 
 std::set<size_t> Sizer::too_small(std::span<const MachineInfo> machines, double memory_bytes) {
@@ -117,11 +104,16 @@ Sizer::Forecast Sizer::forecast(uint32_t size, const Sample& now, const Outlook&
     if (scaled.size > 0 && distance(scaled) < distance(nearest)) nearest = scaled;
   }
   const bool is_guess = nearest.size != size;
-  const uint32_t still_here = std::min<size_t>(nearest.size, outlook.machines.size());
-  if (is_guess && std::min(size, nearest.size) > 1)
-    nearest.latency *= outlook.stride_on(still_here) / outlook.stride_on(size);
-  const double dilation =
-      is_guess ? nearest.dilation_on(size, capacity_of(outlook.machines.first(size))) : nearest.dilation();
+  double dilation = nearest.dilation();
+  if (is_guess) {
+    pacing::Size from{nearest.size, nearest.capacity}, to{size, capacity_of(outlook.machines.first(size))};
+    if (std::min(size, nearest.size) > 1) {
+      from.stride = outlook.stride_on(std::min<size_t>(nearest.size, outlook.machines.size()));
+      to.stride = outlook.stride_on(size);
+      to.can_work_ahead = outlook.can_work_ahead_on(size);
+    }
+    dilation = nearest.paces.plain.scaled(from, to).at_best(to).dilation();
+  }
   const bool is_next_to_lone = size == 1 && nearest.size <= kFewMachines;
   const double doubt = !is_guess ? 0 : is_next_to_lone ? kLoneDoubt : kDoubt / tried_.size();
   return {size, std::max(dilation / (1 + doubt), least_dilation_), doubt};
@@ -160,14 +152,10 @@ std::optional<Sizer::Choice> Sizer::observe(Duration length, std::span<const Epo
   const uint32_t size = costs.size();
   if (!std::exchange(is_warm_, true) || length <= Duration::zero() || size > outlook.machines.size())
     return {};
-  const pacing::Diagnosis parts = pacing::diagnose(costs);
   const double virtual_s = to_seconds(length);
   Sample latest{.size = size,
                 .capacity = capacity_of(outlook.machines.first(size)),
-                .compute = parts.compute_s / virtual_s,
-                .imbalance = parts.imbalance_s / virtual_s,
-                .bandwidth = parts.bandwidth_s / virtual_s,
-                .latency = parts.latency_s / virtual_s,
+                .paces = pacing::paces_of(costs, virtual_s),
                 .wall_s = costs.front().wall_s};
   double memory_bytes = 0;
   for (const EpochCosts& part : costs) {

@@ -1,9 +1,9 @@
 // Chooses how many of a run's machines work, for `--workers auto`. It does no I/O and reads no clock.
 //
-// A run starts on all, which shows what it computes and what an exchange costs. From there a rough model
-// names a size that should be faster, and the run moves there if enough of it is left to pay for that. The
-// model only proposes: a size that has been tried is judged by what it took, scaled to the present load. So
-// a wrong guess costs one trial, and a load that changes is followed.
+// A run starts on all, which shows what it computes and what an exchange costs. From there a model
+// (scaling.hpp) names a size that should be faster, and the run moves there if enough of it is left to pay
+// for that. The model only proposes: a size that has been tried is judged by what it took, scaled to the
+// present load. So a wrong guess costs one trial, and a load that changes is followed.
 #pragma once
 
 #include <deque>
@@ -14,6 +14,7 @@
 #include <string>
 
 #include "cluster/protocol/messages.hpp"
+#include "sync/pacing/dilation.hpp"
 
 namespace slowlight {
 
@@ -25,6 +26,7 @@ class Sizer {
     double move_s = 0;                      // what a move between equal sizes costs
     // What an exchange gains on a size from two up. Under causal sync, whole pods make it several times more.
     std::function<double(uint32_t)> stride_on = [](uint32_t) { return 1; };
+    std::function<bool(uint32_t)> can_work_ahead_on = [](uint32_t) { return false; };
   };
 
   struct Choice {
@@ -54,16 +56,12 @@ class Sizer {
   struct Sample {
     uint32_t size = 0;
     double capacity = 0;  // of those machines together
-    double compute = 0;
-    double imbalance = 0;
-    double bandwidth = 0;
-    double latency = 0;
+    pacing::Paces paces;
     double packets = 0;  // in a virtual second
     double wall_s = 0;   // of the epoch itself
 
-    double dilation() const { return compute + imbalance + bandwidth + latency; }
+    double dilation() const { return paces.measured.dilation(); }
     Sample at_load_of(const Sample& now) const;
-    double dilation_on(uint32_t other, double other_capacity) const;
   };
 
   struct Forecast {

@@ -7,6 +7,7 @@
 
 #include "base/median.hpp"
 #include "base/seconds.hpp"
+#include "sync/window/schedule.hpp"
 
 namespace slowlight {
 namespace {
@@ -16,8 +17,10 @@ constexpr double kHeldWithin = 1.05;
 // A machine takes on more hosts only if it has this many times the memory that it will then need.
 constexpr double kMemoryToGrow = 1.75;
 
-// Assumed of separate machines until it is measured. See journal/sixty-four-machines.md.
+// Assumed of separate machines until it is measured, and less in proportion if their round trip is shorter.
+// See journal/sixty-four-machines.md.
 constexpr Duration kFarRoundCost = 36us;
+constexpr WallDuration kFarRoundTrip = 1ms;
 
 // Of several that have yet to work, some will be slower than they claim.
 constexpr double kUntried = 0.9;
@@ -123,7 +126,7 @@ placement::Placement Divider::place_on(const placement::Team& team) const {
 placement::Placement Divider::first_placement() {
   placement::Team all(machines_.size());
   std::iota(all.begin(), all.end(), 0);
-  const placement::Placement on_all = place_on(all);
+  placement::Placement on_all = place_on(all);
   std::vector<double> trips_s;
   for (const MachineInfo& machine : machines_) {
     if (machine.round_trip < WallDuration::max()) trips_s.push_back(to_seconds(machine.round_trip));
@@ -191,7 +194,13 @@ void Divider::note_rounds(Duration length, std::span<const EpochCosts> costs) {
 
 Duration Divider::round_cost(size_t machines) const {
   if (experiment_.sync == SyncMode::kStrict) return {};  // whose strides hardly differ
-  if (lone_round_cost_s_ == 0 && are_apart(machines_)) return kFarRoundCost;
+  if (lone_round_cost_s_ == 0 && are_apart(machines_)) {
+    std::vector<double> shares;
+    shares.reserve(machines_.size());
+    for (const MachineInfo& machine : machines_)
+      shares.push_back(to_seconds(std::min(machine.round_trip, kFarRoundTrip)) / to_seconds(kFarRoundTrip));
+    return std::chrono::ceil<Duration>(median(shares) * kFarRoundCost);
+  }
   return std::chrono::ceil<Duration>(std::min(lone_round_cost_s_ * machines, 1.0) * 1.0s);
 }
 
@@ -199,14 +208,17 @@ std::optional<std::string> Divider::advise(std::span<const EpochCosts> costs) {
   return advisor_.observe(costs, causal_strides_);
 }
 
-double Divider::stride_on(std::span<const MachineInfo> machines) {
-  if (experiment_.sync == SyncMode::kStrict) return 1;
-  const auto [known, is_new] = strides_.try_emplace(machines.size());
-  if (is_new)
-    known->second = placement::place(layout_, capacities_of(machines), loads_, SyncMode::kCausal,
-                                     placement::has_moving_load(experiment_))
-                        .stride;
-  return to_seconds(known->second);
+// Only what follows from the cut.
+pacing::Size Divider::size_of(std::span<const MachineInfo> machines) {
+  const auto [known, is_new] = sizes_.try_emplace(machines.size());
+  if (is_new && experiment_.sync == SyncMode::kCausal) {
+    const placement::Placement placed = placement::place(
+        layout_, capacities_of(machines), loads_, SyncMode::kCausal, placement::has_moving_load(experiment_));
+    known->second = {
+        .stride = to_seconds(placed.stride),
+        .can_work_ahead = placed.can_work_ahead(layout_) && machines.size() <= window::kFullMeshUpTo};
+  }
+  return known->second;
 }
 
 void Divider::on_shifted(const placement::Placement& placement) {

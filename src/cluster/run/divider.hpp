@@ -30,7 +30,10 @@ class Divider final : public Partitioner {
   // At most once, if causal sync would be much faster.
   std::optional<std::string> advise(std::span<const EpochCosts> costs) override;
 
-  double stride_on(std::span<const MachineInfo> machines) override;
+  double stride_on(std::span<const MachineInfo> machines) override { return size_of(machines).stride; }
+  bool can_work_ahead_on(std::span<const MachineInfo> machines) override {
+    return size_of(machines).can_work_ahead;
+  }
 
   // For how long the load is likely to stay as it is.
   Duration likely_left(VirtualTime now) const;
@@ -39,6 +42,7 @@ class Divider final : public Partitioner {
   Division with_bound(placement::Placement placement) const;
   std::vector<double> as_known(std::span<const MachineInfo> machines, std::vector<double> claimed);
   void note_rounds(Duration length, std::span<const EpochCosts> costs);
+  pacing::Size size_of(std::span<const MachineInfo> machines);
   Duration round_cost(size_t machines) const;
   std::vector<placement::Selector::Candidate> candidates() const;
   placement::Selector::Grain grain_of(const placement::Placement& placement) const;
@@ -75,7 +79,7 @@ class Divider final : public Partitioner {
   double lone_round_cost_s_ = 0;  // the virtual time that one machine could compute while a round takes place
   std::optional<Random> draws_;   // SLOWLIGHT_TEST_SHIFTS=SEED has elements shift at random
   pacing::CausalAdvisor advisor_;
-  std::map<size_t, Duration> strides_;  // by the number of machines
+  std::map<size_t, pacing::Size> sizes_;  // by the number of machines
 };
 
 }  // namespace slowlight

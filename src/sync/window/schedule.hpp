@@ -70,4 +70,6 @@ std::optional<Shape> nearest_shape(std::span<const Shape> candidates, std::strin
 // of messages counts. Timing the others there costs more than it can gain (journal/a-thousand-workers.md).
 Shape shape_for_one_machine(uint32_t partitions);
 
+inline bool is_working_ahead(std::string_view shape) { return shape == Shape{Shape::Kind::kAhead}.name(); }
+
 }  // namespace slowlight::window
