@@ -202,5 +202,25 @@ TEST(Divider, capacity_follows_threads_and_speed_but_not_noise) {
   EXPECT_THAT(capacities_of(machines), ElementsAre(2, 4, 1));
 }
 
+TEST(Divider, unequal_machines_keep_pods_whole_only_if_their_round_trip_is_long) {
+  const Experiment experiment = parse_experiment(R"(
+stop: 1ms
+sync: causal
+topology: {fat_tree: {pods: 4, racks_per_pod: 16, hosts_per_rack: 8}, latency: 2us}
+programs: [{run: [/bin/true]}])",
+                                                 "/test.yaml");
+  const auto cut_at = [&](WallDuration round_trip) {
+    std::vector<MachineInfo> machines;
+    for (const uint32_t threads : {8, 1, 1, 1, 1, 1, 1})
+      machines.push_back({.threads = threads,
+                          .speed = 1,
+                          .boot_id = std::to_string(machines.size()),
+                          .round_trip = round_trip});
+    return Divider(experiment, /*picks_team=*/false).divide(machines).placement.cut;
+  };
+  EXPECT_EQ(cut_at(2ms), Cut::kPods);
+  EXPECT_EQ(cut_at(100us), Cut::kPlanes);
+}
+
 }  // namespace
 }  // namespace slowlight
