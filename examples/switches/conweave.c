@@ -9,7 +9,7 @@
 
 #include "ecmp.h"
 
-enum { PORTS_MAX = 128, QUEUES = 64, FLOWS = 1 << 11, PROBES = 32 };
+enum { PORTS_MAX = 128, QUEUES = 64, FLOWS = 1 << 13, PROBES = 64 };
 
 // A tag's first word has a round's start in nanoseconds, an uplink and a kind. A message has a key in its
 // second.
@@ -59,7 +59,7 @@ static void start(const struct switch_device* s) {
     switch_fail("it is for switch.tor, with up to 128 ports");
 }
 
-// Null if it is not there and `adds` is 0, or if the table is crowded. The flow then goes by ECMP.
+// Null if it is not there and `adds` is 0.
 static struct flow* find(const struct switch_device* s, uint64_t key, int adds) {
   struct flow* vacant = NULL;
   for (uint32_t i = hash_of(key), left = PROBES; left > 0; ++i, --left) {
@@ -70,7 +70,8 @@ static struct flow* find(const struct switch_device* s, uint64_t key, int adds) 
       vacant = flow;
     if (flow->key == 0) break;
   }
-  if (!adds || !vacant) return NULL;
+  if (!adds) return NULL;
+  if (!vacant) switch_fail("a rack has too many flows at once. Raise FLOWS, or lower `idleness`");
   *vacant = (struct flow){.key = key, .last = -SWITCH_NEVER};
   return vacant;
 }
@@ -90,8 +91,8 @@ static uint32_t better_port(const struct switch_device* s, const struct rack* fa
 static uint32_t route(const struct switch_device* s, const struct switch_packet* p, const uint32_t* ports,
                       uint32_t count) {
   const int is_data = s->ports[p->input].leads_to == SWITCH_HOST && !is_roce_reply(p);
-  struct flow* flow = is_data ? find(s, key_of(p), 1) : NULL;
-  if (!flow) return ecmp(s, p, ports, count);
+  if (!is_data) return ecmp(s, p, ports, count);
+  struct flow* flow = find(s, key_of(p), 1);
   struct rack* far = switch_rack_state(s, p->destination_rack);
   if (far->round_trip == 0) {
     const struct switch_port* first = &s->ports[ports[0]];  // as if all links were like it
@@ -174,7 +175,6 @@ static enum switch_verdict admit(const struct switch_device* s, const struct swi
   const enum kind kind = kind_in(p);
   if (p->destination_rack != s->rack || kind == UNTRACKED) return SWITCH_PASS;
   struct flow* flow = find(s, key_of(p), 1);
-  if (!flow) return switch_set_tag(0, UNTRACKED), SWITCH_PASS;
   flow->last = s->now;
   flow->rack = p->source_rack;
   if (round_in(p) > flow->round) {

@@ -38,6 +38,13 @@ def test_conweave_reroutes_and_no_nic_sees_a_packet_out_of_order(lab):
     assert total(output, "out_of_order") == total(output, "retransmissions") == 0
 
 
+def test_conweave_does_not_quietly_lose_track_of_flows(lab):
+    crowd = "traffic={sizes: 100B, load: 0.04, duration: 300us}"
+    done = slowlight("run", EXAMPLES / "balance.yaml", "-o", lab.path / "out", "--threads", 2,
+                     "--set", "variant=conweave", "--set", crowd, status=1)
+    assert "too many flows at once" in done.stderr
+
+
 def test_ugal_takes_the_links_that_the_direct_way_leaves_idle(lab):
     """A group's eight hosts share one link, or one and half of seven more: at most 4.5 times as much."""
     def mean_ns(variant):
