@@ -91,6 +91,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [The extended verbs](extended-verbs.md)
 - [DPDK drives an emulated PCI card](dpdk.md)
 - [RDMA transports as laws, and a researcher's own in a sandbox](own-rdma-transports.md)
+- [Starting MPI](starting-mpi.md)
 - [A researcher's own code in switches](own-switches.md)
 - [Swift's base, where switches choose among unequal paths](swifts-base.md)
 - [The NIC alone orders, counts and slows a host's packets](the-nic-orders-and-counts.md)

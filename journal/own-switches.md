@@ -28,10 +28,33 @@ It gives one result on one engine and on three with restores, and its log is hel
 At first that test never ended: its hash stayed at zero, so it set a timer for every picosecond.
 
 ConWeave's example lets a flow reroute again only once its held packets are released, since a flow would otherwise need a third queue.
-UGAL by a switch's own queues alone was not built: without backpressure, the full global link is mostly another switch's. Neither example has been compared with its authors' simulator.
+UGAL by a switch's own queues alone was not built: without backpressure, the full global link is mostly another switch's. UGAL has not been compared with a simulator.
 
 `abm.c` was compared with the simulator that ABM's authors publish (`gen-queue-disc.cc` in inet-tub/ns3-datacenter), since the paper was not at hand. The threshold is the same: α times the free buffer times the drain rate, over the congested queues of the priority.
 Theirs has an α for each priority and a far larger one for packets that hosts tag as unscheduled. It counts a queue as congested by its share of a fixed length, and ours above 90% of its threshold.
+
+## Against ConWeave's simulator
+
+[The manual](../docs/peers.md#load-balancing-in-switches) has the result. At first our ConWeave had a mean slowdown of 7.93 at 80%, which was worse than ECMP's 5.80, where ns-3 has 2.97. It repeated 104,000 packets.
+
+| Tried | Mean | |
+|---|---|---|
+| Buffers that never pause, since ns-3 keeps held packets outside its buffer | 3.37 | A wrong guess, though it helped. Tails were still given up. |
+| With large buffers in the racks, marks that leave out held packets | 3.61 | |
+| Waiting 2 ms for a tail | 186 | So some tails never came. |
+| **A table of 8,192 flows in place of 2,048** | **2.85** | Nothing is repeated, and larger buffers change nothing. |
+
+A crowded table had let a tail pass unnoted, and the flow's next packet then got a place and waited for it. The example now fails the run when its table is full.
+
+CONGA has 5.12, 4.90 and 5.22 in three seeds, for ns-3's 4.56. Four times the flowlets give 5.07. That simulator counts a port's load as packets arrive and without a ceiling, and looks at four of the eight paths.
+With the first of those ours has 3.50 and 3.07, with the second 6.11 and 5.82, and with both 3.66 and 3.77. So these details outweigh the gap, though we did not find the set that closes it.
+
+On 4,096 hosts, or 4,224 in a dragonfly, each of the four examples gave one digest on one worker, on 16 under both kinds of sync, and on four of which one was killed. The traffic was short: 250,000 to 900,000 packets.
+
+## Under gdb
+
+A switch's arrivals are not recorded, and a worker that stands at a breakpoint would count as failed. So `replay --switch` runs the whole network in its own process, with no coordinator, and only that switch has the native build.
+Slowlight's own symbols are dropped first, since `break admit` had stopped in 20 of its functions.
 
 ## Why DCTCP uses 82% of the link under a phantom queue that drains at 90%
 

@@ -21,6 +21,9 @@ They have one `rdtsc` instruction, and have used it often by then, whereas a pro
 A call between the two reads of a pair then still hid a rate of 0.6 GHz, so up to four may part them, and the error follows from the real gaps.
 Counting for the whole process would let one library's loop of reads hide another's computation.
 
+The third stopped one Open MPI rank in 64. UCX makes each id from `gettimeofday` and `rdtsc`, and two of them had a short computation between them.
+A real machine could not find a rate to 0.3% in whole microseconds across under a million instructions, so such a computation no longer counts.
+
 A program that brackets long work in this way and never divides is stopped too. Computations of under 131,072 instructions may pass unseen; a real machine would measure those poorly as well.
 
 ## Start-up

@@ -12,6 +12,7 @@ from linux_hosts import congestion, linux, on_linux, python, shell
 from stock import example, run_everywhere
 
 EXAMPLES = ROOT / "examples" / "programs"
+JOBS = {"mpi", "pytorch"}  # test_mpi.py has the first, and Debian lacks a current release of the second
 
 # What each leaves: a host, a file and a pattern. Where its traffic is short, also when to kill and to stop.
 OUTCOMES = {
@@ -36,7 +37,7 @@ OUTCOMES = {
 }
 
 
-@pytest.mark.parametrize("name", sorted(path.stem for path in EXAMPLES.glob("*.yaml")))
+@pytest.mark.parametrize("name", sorted({path.stem for path in EXAMPLES.glob("*.yaml")} - JOBS))
 def test_each_example_gives_one_result_on_any_workers_and_after_a_kill(lab, name):
     host, file, expected, *cut = OUTCOMES[name]
     for helper in "echo.py", "neighbours.sh", "nginx.conf":

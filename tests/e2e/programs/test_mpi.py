@@ -32,9 +32,10 @@ def test_the_example_goes_over_rdma(lab, built):
     assert sum(int(row["bytes"]) for row in output.table("goodput.csv") if row["protocol"] == "tcp") < 100_000
 
 
-def test_without_rdma_it_uses_tcp_among_the_listed_hosts(lab, built):
+@pytest.mark.parametrize("stack", ["model", "linux"])
+def test_without_rdma_it_uses_tcp_among_the_listed_hosts(lab, built, stack):
     job = program("all", "mpi", "5,2", "mpirun.openmpi", "./all_reduce", start="0s..3ms")
-    output = lab.run(experiment(job))
+    output = lab.run(experiment(job, host={"stack": stack}))
     check_times(output.text(5), 2)
 
 
