@@ -115,17 +115,15 @@ class ModuleChooser {
           folder.string());
     }
     std::map<Path, Bytes> sources;
-    bool is_listed = true;
     std::string inputs = tree_.version + folder.string() + symbol_lists_;
     for (const Path& file : files_below(folder)) {
       if (is_build_product(file)) continue;
       inputs += file.string() + content_name(sources[file] = read_file(folder / file));
-      if (file != "Makefile" || !exists(folder / "Kbuild"))
-        is_listed &= !may_read_unlisted(file, sources[file]);
     }
     const Path top = tree_.folder / "own-modules" / content_name(inputs);
     Path copy = place_of_copy(top, folder);
-    if (!is_listed || !exists(top / ".built") || read_file(top / ".built") != outside_inputs(copy, top)) {
+    if (may_read_unlisted(sources, copy) || !exists(top / ".built") ||
+        read_file(top / ".built") != outside_inputs(copy, top)) {
       fs::remove_all(top);
       for (const auto& [file, bytes] : sources) {
         refuse_outside_objects(folder, file, bytes);

@@ -32,6 +32,40 @@ void link_entries(const Path& from, const Path& to, bool only_hidden, std::vecto
   }
 }
 
+// What a Makefile or the assembler reads by itself is not listed. Nor is a place where a header was looked
+// for in vain, and where one may appear.
+bool may_read_unlisted(const Path& file, const Bytes& bytes) {
+  static const std::regex kReads(
+      R"((^|\n)[ \t]*[-s]?include[ \t]|!=|:[^=\n]*[ \t]/|[({](file |shell (?!uname|pwd)|wildcard [^)]*[$/]))"
+      R"(|`|\$\$\(|[ =,]@[$/]|/\.|[ =,]-(I|iquote|isystem|idirafter)(?! ?\$[({](src|obj|M)[)}]))");
+  if (is_makefile(file)) return std::regex_search(bytes, kReads);
+  return has_any(bytes, {".incbin", ".include", "__has_include"});
+}
+
+bool names_folder(std::string_view makefile, const std::string& name) {
+  const auto is_in_name = [&](size_t at) {
+    return at < makefile.size() && (isalnum(makefile[at] & 0xff) != 0 || makefile[at] == '_');
+  };
+  for (size_t at = 0; (at = makefile.find(name, at)) != makefile.npos; ++at) {
+    const size_t end = at + name.size();
+    const bool leads_to_file = makefile.substr(end).starts_with('/') && is_in_name(end + 1) &&
+                               !makefile.substr(end + 1).starts_with("Makefile");
+    if (!is_in_name(at - 1) && !is_in_name(end) && !leads_to_file) return true;
+  }
+  return false;
+}
+
+// Tests and tools often have Makefiles in folders of their own, which nothing leads the module's build into.
+bool may_be_used(const Path& makefile, const std::map<Path, Bytes>& sources, const Path& copy) {
+  const Path folder = makefile.parent_path();
+  if (folder.empty()) return makefile == "Kbuild" || !sources.contains("Kbuild");
+  return exists(copy / folder / "modules.order") || std::ranges::any_of(sources, [&](const auto& other) {
+           const Path& file = other.first;
+           return is_makefile(file) && file.parent_path() != folder &&
+                  names_folder(other.second, folder.filename());
+         });
+}
+
 }  // namespace
 
 // The real names may have letters that Linux's Makefiles would misread.
@@ -72,14 +106,11 @@ void refuse_outside_objects(const Path& folder, const Path& file, const Bytes& b
   }
 }
 
-// What a Makefile or the assembler reads by itself is not listed. Nor is a place where a header was looked
-// for in vain, and where one may appear.
-bool may_read_unlisted(const Path& file, const Bytes& bytes) {
-  static const std::regex kReads(
-      R"((^|\n)[ \t]*[-s]?include[ \t]|!=|:[^=\n]*[ \t]/|[({](file |shell (?!uname|pwd)|wildcard [^)]*[$/]))"
-      R"(|`|\$\$\(|[ =,]@[$/]|/\.|[ =,]-(I|iquote|isystem|idirafter)(?! ?\$[({](src|obj|M)[)}]))");
-  if (is_makefile(file)) return std::regex_search(bytes, kReads);
-  return has_any(bytes, {".incbin", ".include", "__has_include"});
+bool may_read_unlisted(const std::map<Path, Bytes>& sources, const Path& copy) {
+  return std::ranges::any_of(sources, [&](const auto& source) {
+    const auto& [file, bytes] = source;
+    return (!is_makefile(file) || may_be_used(file, sources, copy)) && may_read_unlisted(file, bytes);
+  });
 }
 
 std::optional<std::string> outside_inputs(const Path& copy, const Path& top) {

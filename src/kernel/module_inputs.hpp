@@ -1,6 +1,7 @@
 // A module is built in a copy of its folder. This is all that the build may read besides that copy.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -18,8 +19,9 @@ std::vector<Path> link_surroundings(const Path& copy, const Path& folder);
 // They would be written through those links.
 void refuse_outside_objects(const Path& folder, const Path& file, const Bytes& bytes);
 
-// Whether it may make the build depend on more than the headers that Linux's build lists.
-bool may_read_unlisted(const Path& file, const Bytes& bytes);
+// Whether a folder's files may make the build depend on more than the headers that Linux's build lists.
+// `copy` is where it was last built, if it was.
+bool may_read_unlisted(const std::map<Path, Bytes>& sources, const Path& copy);
 
 // Once the links are gone: a line for each listed header outside the copy and Linux, with its content's name.
 // Nothing if those do not tell whether the build still holds.

@@ -103,6 +103,17 @@ def test_a_module_is_built_with_what_lies_around_it(lab, code, rule, name, text)
         assert f"] window {window}\n" in lab.run(settings).text(0, "dmesg")
 
 
+@pytest.mark.parametrize("rule, is_built_again", [("", False), ("subdir-y := tools", True)])
+def test_a_makefile_in_an_inner_folder_counts_only_if_the_build_may_enter_it(lab, rule, is_built_again):
+    module = write_module(lab, "mine", TELLS)
+    (lab.inputs / "mine/Kbuild").write_text(f"obj-m := mine.o\nHELP := tools/help.py\n{rule}\n")
+    (lab.inputs / "mine/tools").mkdir()
+    (lab.inputs / "mine/tools/Makefile").write_text("-include $(src)/../../tools.mk\n")
+    settings = on_linux(program(0, "true"), host=linux(modules=[module]))
+    lab.run(settings)
+    assert ("Building" in lab.run(settings).process.stderr) == is_built_again
+
+
 def test_a_modules_build_writes_nothing_beside_its_folder(lab):
     module = write_module(lab, "mine", TELLS)
     (lab.inputs / "other.c").write_text("int other;\n")
