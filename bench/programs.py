@@ -38,7 +38,8 @@ def counted(program: str) -> dict[str, Any]:
 
 
 def mutilate(*options: str) -> dict[str, Any]:
-    client = ["./mutilate", "-s", "PEER", "-t", "1", "-q", "10000", "-c", "4", "-r", "1000", *options]
+    client = ["./mutilate", "-s", "PEER", "-t", "1", "-q", "10000", "-c", "4", "-r", "1000",
+              "-i", "exponential:1", *options]
     return pairs(4, ["memcached", "-u", "root", "-t", "1"], client, stop="1500ms")
 
 

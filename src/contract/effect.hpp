@@ -41,6 +41,39 @@ struct Effect {
     kOr,
   };
 
+  // What some instructions of kind kOther compute.
+  enum class Formula : uint8_t {
+    kNone,
+    // Their operands are as the instruction lists them, with hidden ones.
+    kShiftRight,  // by Detail::second
+    kShiftRightSigned,
+    kSignOf,  // cqo
+    kMultiplyHigh,
+    kMultiplyHighSigned,
+    kDivide,
+    // A *lane* is either half of an xmm register. These take the same lane of Detail::first and second.
+    kZero,
+    kFirst,
+    kSecond,
+    kSecondLow,
+    kAddLanes,
+    kSubtractLanes,
+    kToDouble,  // these two of the second
+    kTruncate,
+    kAddDouble,
+    kSubtractDouble,
+    kMultiplyDouble,
+    kDivideDouble,
+    kCompareDouble,  // it writes only the flags
+  };
+
+  struct Detail {
+    static constexpr uint8_t kOperand = 16;  // the first of the Effect's; any less is a vector's number
+
+    Formula low, high;  // for the lanes of the target. With kNone, one is left as it is.
+    uint8_t target, first, second;
+  };
+
   Kind kind;
   uint8_t condition;  // as instructions encode it
   Operand operands[4];
@@ -55,6 +88,9 @@ struct Effect {
   struct {
     uint8_t vector, bytes, count;
   } indices;  // of a gather or scatter: the register that has them, and their size and number
+  bool tests_flags, replaces_flags;  // any of the carry, zero, sign and overflow flags; and all of them
+  Detail detail;
+  uint16_t vectors_read, vectors_written;  // a bit for each. What is partly written is read too.
 };
 
 }  // namespace slowlight::contract

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "translate/decoder.hpp"
+#include "translate/detail.hpp"
 
 namespace slowlight::translate {
 namespace {
@@ -225,6 +226,13 @@ Effect effect_of(ByteView text) {
   effect.tests_parity = found.cpu_flags->tested & (ZYDIS_CPUFLAG_PF | ZYDIS_CPUFLAG_AF);
   effect.pushes_flags = found.mnemonic == ZYDIS_MNEMONIC_PUSHF || found.mnemonic == ZYDIS_MNEMONIC_PUSHFQ;
   effect.pops_flags = found.mnemonic == ZYDIS_MNEMONIC_POPF || found.mnemonic == ZYDIS_MNEMONIC_POPFQ;
+  constexpr uint32_t kMainFlags = ZYDIS_CPUFLAG_CF | ZYDIS_CPUFLAG_ZF | ZYDIS_CPUFLAG_SF | ZYDIS_CPUFLAG_OF;
+  const ZydisAccessedFlags& flags = *found.cpu_flags;
+  effect.tests_flags = flags.tested & kMainFlags;
+  // A shift by nothing leaves them all.
+  effect.replaces_flags = ((flags.modified | flags.set_0 | flags.set_1) & kMainFlags) == kMainFlags &&
+                          found.meta.category != ZYDIS_CATEGORY_SHIFT;
+  if (effect.kind == Effect::Kind::kOther) add_detail(found, {operands, found.operand_count}, effect);
   effect.is_atomic = is_atomic(found, operands);
   return effect;
 }

@@ -2,6 +2,7 @@
 // when it has not. Sixteen moves then do what XSAVE or XRSTOR takes over 200 cycles for.
 #pragma once
 
+#include "freestanding/words.hpp"
 #include "runtime/cpu/registers.hpp"
 
 namespace slowlight::runtime {
@@ -39,7 +40,8 @@ class PlainState {
 #undef EACH_XMM
 
   bool operator==(const PlainState& other) const {
-    return __builtin_memcmp(this, &other, offsetof(PlainState, mxcsr_) + sizeof mxcsr_) == 0;
+    return have_same_words(vectors_, other.vectors_) && fs_base_ == other.fs_base_ &&
+           gs_base_ == other.gs_base_ && mxcsr_ == other.mxcsr_;
   }
 
  private:

@@ -165,6 +165,10 @@ Executor::~Executor() {
   if (skipper_) arena().destroy(skipper_);
 }
 
+void Executor::forget_proofs() {
+  if (skipper_) skipper_->forget();
+}
+
 bool Executor::is_watching() const { return watch_ && watch_->is_on(); }
 
 LoopProof* Executor::proof() const {
@@ -198,7 +202,7 @@ void Executor::run(Thread& thread) {
   go_on(thread);
 }
 
-void Executor::go_on(Thread& thread) {
+[[gnu::noinline]] void Executor::go_on(Thread& thread) {
   if (!translation::is_canonical(thread.registers.rip)) stop_with(kNotCanonical);
   for (;; try_step(thread)) {
     if (this_host().is_counted && !thread.steps.is_on()) JointSkipper::consider(thread);

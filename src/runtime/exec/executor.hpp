@@ -46,6 +46,9 @@ class Executor {
   // Translated code has jumped to State::on_stop.
   [[noreturn]] void handle_stop(Thread& thread);
 
+  // Before any of its code is unmapped or protected anew.
+  void forget_proofs();
+
   // ---- Real signals. These run within on_trap, and so must not wait.
 
   // True if the signal was the executor's own doing, and the code can go on from `registers`.

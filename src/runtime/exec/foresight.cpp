@@ -1,6 +1,7 @@
 #include "runtime/exec/foresight.hpp"
 
 #include "contract/translation_faults.hpp"
+#include "freestanding/words.hpp"
 #include "runtime/cpu/operand_address.hpp"
 #include "runtime/cpu/plain_state.hpp"
 #include "runtime/exec/pieces.hpp"
@@ -34,7 +35,7 @@ class Recurrence {
   // Before each access.
   bool is_complete(const Registers& registers, const TouchedWords& words) {
     has_marked = false;
-    if (registers.rip == mark_.rip && __builtin_memcmp(&registers, &mark_, sizeof mark_) == 0) {
+    if (registers.rip == mark_.rip && have_same_words(registers, mark_)) {
       if (std::exchange(is_checking_, false)) {
         mark_.rip = 0;
         return words.equals(contents_) && has_same_vectors();
@@ -51,12 +52,12 @@ class Recurrence {
   bool has_marked = false;  // at that access: the last round begins there
 
  private:
-  void save_vectors() {
+  [[gnu::noinline]] void save_vectors() {
     is_plain_ = PlainState::suffices();
     is_plain_ ? plain_.save() : void(hash_ = hash_of_resident_state());
   }
 
-  bool has_same_vectors() const {
+  [[gnu::noinline]] bool has_same_vectors() const {
     if (!is_plain_) return hash_ == hash_of_resident_state();
     PlainState plain;
     plain.save();
@@ -101,7 +102,7 @@ bool takes_part(const Thread& waiting) { return waiting.order.waits_in_code && i
 
 VirtualTime time_at(int64_t count) { return look.entered + (count + look.granted) * look.each; }
 
-[[noreturn]] void end_trial(Thread& acting);
+[[noreturn, gnu::noinline]] void end_trial(Thread& acting);
 
 [[noreturn]] void end_trial_at(Thread& acting, int64_t count) {
   touched.end_by(std::max(time_at(count), look.entered));

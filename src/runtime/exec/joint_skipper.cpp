@@ -59,7 +59,7 @@ void JointSkipper::join_try() {
   // Threads may need different numbers of visits, so every fifth try suits them all.
   constexpr uint32_t kVisits[kVisitsMax + 1] = {1, 2, 3, 4, 12};
   aim(thread_, thread_.last_polled_queue, kVisits[skipping.failures % std::size(kVisits)]);
-  begin_first_round(thread_);
+  begin_first_round(thread_, skipping.failures / std::size(kVisits) % 2 == 0);
   slopes_.require(!thread_.process->start_up.lasts && this_host().cores->shares_evenly(thread_));
   if (this_host().cores->running() > 1) slopes_.note_reads();
 }

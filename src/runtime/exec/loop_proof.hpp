@@ -35,11 +35,17 @@ class LoopProof {
   // See Slopes::advance.
   static constexpr int64_t kRealRounds = 2;
 
+  static constexpr Duration kSkipMax = 3600s;
+
   ~LoopProof() = default;
+
+  static bool follows_idle_call(const Thread& thread);
 
   // Rounds begin where the thread is, at so many visits, and after a poll of `queue` if there is one.
   void aim(const Thread& thread, const void* queue, uint32_t visits);
-  void begin_first_round(Thread& thread);
+  // With `bends`, microseconds are a curve. Otherwise a round lasts whole ones, so they may be kept and
+  // added.
+  void begin_first_round(Thread& thread, bool bends);
   void begin_round(const Thread& thread);
 
   // At the end of a later round: how many more are proven.
@@ -53,6 +59,9 @@ class LoopProof {
   uint64_t rip_ = 0, rsp_ = 0;
   const void* queue_ = nullptr;
   uint32_t steps_ = 0, polls_ = 0;  // in this round
+  bool idles_ = false;              // likewise: it has an idle call
+  bool is_lasting_ = false;         // likewise: its code cannot change, and none of it is emulated
+  bool keeps_ = false;              // it is made so that it could be kept: see known_rounds.hpp
   bool pays_ = false;               // likewise: it has a call or rdtsc
   struct {
     VirtualTime time, clock;  // the thread's, and the host's
@@ -70,10 +79,10 @@ class LoopProof {
   bool before_poll(const Registers& registers);
   void after_other_call(const Registers& before);
 
-  bool reads_counter_ = false, reads_microseconds_ = false;
+  bool reads_counter_ = false, reads_microseconds_ = false, bends_ = false;
   const void* last_queue_ = nullptr;
   uint32_t visits_ = 0, visits_left_ = 0;
-  uint64_t page_ = 0;
+  uint64_t page_ = 0, lasting_page_ = 0;
   Duration steady_for_{};  // for so long after its reading in this round, no clock slips
 };
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/prefetch.hpp"
 #include "runtime/exec/code_pages.hpp"
 #include "runtime/sched/host.hpp"
 
@@ -31,26 +30,17 @@ struct KnownStep {
   uint64_t address;
   uint64_t generation;         // of the worker's cache
   uint64_t bytes[2], mask[2];  // of its instruction
-  const KnownStep* later;      // what was needed a few steps on, the last time
   bool checks_fs;
   Step step;
 };
 
-// By the low bits of their addresses, the newest first. A step follows from its bytes alone, so the hosts of
-// a process share these, and a wait cannot make one wrong.
-constexpr size_t kStepWays = 4, kStepPlaces = 1024;
-constinit KnownStep known_steps[kStepWays][kStepPlaces] = {};
-constinit KnownStep* recent_steps[4] = {};
+// In the order in which they were first needed, which is how a proof needs them again. A step follows from
+// its bytes alone, so the hosts of a process share these, and a wait cannot make one wrong.
+constinit KnownStep known_steps[4096] = {};
+constinit uint32_t steps_added = 0;
 
-// A proof begins with cold caches, and takes the same steps as the last.
-const Step& use_step(KnownStep& known) {
-  for (size_t at = 0; known.later && at < sizeof known + 48; at += 64)
-    prefetch_line(reinterpret_cast<const char*>(known.later) + at);
-  KnownStep* oldest = &known;
-  for (KnownStep*& recent : recent_steps) std::swap(recent, oldest);
-  if (oldest) oldest->later = &known;
-  return known.step;
-}
+// Their numbers, by their addresses within a page and their first bytes. The newest come first.
+constinit uint16_t step_numbers[4096][4] = {};
 
 struct Code {
   Directory directory;
@@ -179,6 +169,7 @@ void forget_in(Code& known, uint64_t begin, uint64_t end) {
   for (auto mapping = std::ranges::lower_bound(all, begin, {}, &Mapping::end);
        mapping != all.end() && mapping->begin <= end; ++mapping) {
     if (!(mapping->protection & PROT_EXEC)) continue;
+    if (mapping->begin < end && mapping->end > begin) current.space->executor().forget_proofs();
     const bool is_whole = may_be_one_piece(*mapping);
     const uint64_t from = is_whole || begin <= mapping->begin ? mapping->begin : begin - kPageBytes;
     const uint64_t to = is_whole ? mapping->end : std::min(end, mapping->end);
@@ -207,6 +198,11 @@ bool is_executable(uint64_t address) {
                       : may_read(GuestPtr<const void>(address), 1);
 }
 
+bool is_fixed(uint64_t address) {
+  const Mapping& mapping = *current.space->find(address);
+  return !mapping.is_view && !(mapping.protection & PROT_WRITE);
+}
+
 bool provide(uint64_t address) { return provide_from_file(lookup(), address) || provide_generated(address); }
 
 const Directory* provide_noting(uint64_t address) {
@@ -232,25 +228,31 @@ Step step_at(uint64_t address, bool may_pause) {
     bytes.copy(reinterpret_cast<char*>(words), bytes.size());
   }
   const bool checks_fs = current.space->has_stray_fs_base();
-  for (auto& way : known_steps) {
-    KnownStep& known = way[address % kStepPlaces];
-    if ((words[0] & known.mask[0]) == known.bytes[0] && (words[1] & known.mask[1]) == known.bytes[1] &&
-        known.step.length != 0 && known.step.length <= bytes.size() &&
-        known.generation == translation::cache_header().generation && known.checks_fs == checks_fs)
-      return use_step(known);
-  }
+  auto& numbers = step_numbers[(address + static_cast<uint8_t>(words[0]) * 1543) % std::size(step_numbers)];
+  const auto find = [&]() -> const Step* {
+    for (const uint16_t number : numbers) {
+      const KnownStep& known = known_steps[number];
+      if ((words[0] & known.mask[0]) == known.bytes[0] && (words[1] & known.mask[1]) == known.bytes[1] &&
+          known.step.length != 0 && known.step.length <= bytes.size() &&
+          known.generation == translation::cache_header().generation && known.checks_fs == checks_fs)
+        return &known.step;
+    }
+    return nullptr;
+  };
+  if (const Step* step = find()) return *step;
   if (!may_pause) return {};
-  KnownStep& known = known_steps[0][address % kStepPlaces];
 
   // Steps that the worker must be asked for save nothing, unless the page has changed yet again.
   if (GeneratedPage& page = slot_of(address); page.steps_left != 0)
-    page.steps_left = known.address == address ? kRestlessSteps : 0;
+    page.steps_left = known_steps[numbers[0]].address == address ? kRestlessSteps : 0;
   std::optional<translation::Reply> reply;
   while (!reply)
     reply =
         ask_for({.kind = Request::Kind::kStep, .bytes = static_cast<uint32_t>(bytes.size())}, address, bytes);
-  for (size_t way = kStepWays - 1; way > 0 && known.step.length != 0; --way)
-    known_steps[way][address % kStepPlaces] = known_steps[way - 1][address % kStepPlaces];
+  if (const Step* step = find()) return *step;  // another host has asked meanwhile
+  std::shift_right(std::begin(numbers), std::end(numbers), 1);
+  numbers[0] = steps_added++ % std::size(known_steps);
+  KnownStep& known = known_steps[numbers[0]];
   known.address = address;
   known.generation = translation::cache_header().generation;
   known.checks_fs = checks_fs;

@@ -15,6 +15,9 @@ namespace slowlight::runtime::pieces {
 // Whether the guest may execute this address. May fill a hole.
 bool is_executable(uint64_t address);
 
+// Whether the code at an executable address can change only with its mapping.
+bool is_fixed(uint64_t address);
+
 // Makes the directory lead to a translation of an executable address, unless the cache is emptied meanwhile.
 // False if it had better be stepped. May pause.
 bool provide(uint64_t address);

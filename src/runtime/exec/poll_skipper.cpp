@@ -13,17 +13,22 @@ constexpr uint32_t kDoublingsMax = 12;
 // A host with RDMA that is awake is activated about once a microsecond, which costs as much as 100 steps of a
 // proof.
 constexpr Duration kSkipMinForStep = 10ns;
+// Over fewer, a curve may seem steady, and the proof then holds for that value alone.
+constexpr int64_t kRoundsToKeepMin = 64;
+
+// So many real rounds cost half as much as a proof.
+constexpr uint32_t kIdleStopsToPassMin = 6;
+
 constexpr uint32_t kPollsToPassMin = 8, kPollDoublingsMax = 10;
 
-bool has_polled(int64_t calls) {
-  const Host& host = this_host();
-  return host.spin.calls >= calls && polls_plainly(this_thread()) && !host.terminated;
-}
+bool is_left_alone() { return runs_plainly(this_thread()) && !this_host().terminated; }
 
 }  // namespace
 
 bool PollSkipper::is_polling(const void* queue) {
-  return has_polled(queue ? 1 : kPollsBeforeProof) && this_host().port->config.skips_polling;
+  const Host& host = this_host();
+  return (queue || host.spin.calls >= kPollsBeforeProof) && is_left_alone() &&
+         host.port->config.skips_polling;
 }
 
 bool PollSkipper::holds_up_rival(const Thread& thread) {
@@ -34,8 +39,12 @@ bool PollSkipper::holds_up_rival(const Thread& thread) {
 void PollSkipper::consider(Thread& thread, const void* queue) {
   Tries& tries = holds_up_rival(thread) ? in_turns_ : in_polling_;
   if (is_on() || (!queue && tries.slices_to_pass-- != 0)) return;
+  const bool idles = queue && follows_idle_call(thread);
+  if (idles && (recalls(thread) || idle_stops_to_pass_-- != 0)) return;
   // Unless it succeeds.
-  if (queue) {
+  if (idles) {
+    idle_stops_to_pass_ = kIdleStopsToPassMin << std::min(poll_failures_++ / 2, kPollDoublingsMax);
+  } else if (queue) {
     this_host().spin.polls_to_pass = kPollsToPassMin << std::min(poll_failures_++ / 2, kPollDoublingsMax);
   } else {
     tries.slices_to_pass = 1 << std::min(++tries.failures / 2, kDoublingsMax);
@@ -44,18 +53,28 @@ void PollSkipper::consider(Thread& thread, const void* queue) {
                         rip_ == thread.registers.rip && rsp_ == thread.registers.rsp;
   if (Rdma* rdma = this_host().rdma) rdma->begin_watch();
   aim(thread, queue, queue ? 1 : (tries.failures - 1) % kVisitsMax + 1);
-  if (!is_known) return begin_first_round(thread);
+  if (!is_known)
+    return begin_first_round(thread, (queue ? poll_failures_ : tries.failures) / (kVisitsMax + 1) % 2 == 0);
   phase_ = Phase::kLaterRound;
   slopes_.assume_again(thread.registers);
   begin_round(thread);
 }
 
-// Any event and any useful call restart the count of fruitless ones. Other threads must find the proof ended.
+// Any useful call restarts the count of fruitless ones, an idle one too. Other threads must find the proof
+// ended.
 void PollSkipper::unless_disturbed(Thread& thread, void (*action)(Thread&)) {
   const Phase phase = std::exchange(phase_, Phase::kOff);
-  const uint64_t turn = this_core().turns();
+  Host& host = this_host();
+  const uint64_t turn = host.core.turns(), happenings = host.happenings;
+  const int64_t calls = host.spin.calls;
+  const VirtualTime worked_at = thread.worked_at;
+  const Duration polling = host.meter.times().polling;
+  host.spin.idle.read = {};
   action(thread);
-  if (this_core().turns() == turn && has_polled(start_.fruitless_calls)) phase_ = phase;
+  const bool is_idle = host.spin.idle.read.bytes != 0 && host.meter.times().polling == polling;
+  if (host.core.turns() == turn && host.happenings == happenings && is_left_alone() &&
+      (is_idle || (host.spin.calls >= calls && thread.worked_at == worked_at)))
+    phase_ = phase;
 }
 
 // A round that changes nothing is left to the spin watch.
@@ -68,24 +87,71 @@ void PollSkipper::skip_rest_of_turn(Thread& thread) {
   in_turns_ = {};
 }
 
+// Moves the host on, but not the thread's registers and memory. Returns by how many rounds.
+int64_t PollSkipper::skip(Thread& thread, int64_t proven, Duration period, uint32_t steps, bool idles) {
+  Host& host = this_host();
+  const VirtualTime start = now() - period;
+  const OnlyWatchedAccesses only_watched;
+  const int64_t rounds = (look_ahead(now() + proven * period) - now()) / period - kRealRounds - 1;
+  if (rounds <= 0) return 0;
+  if (thread.last_pause >= start && thread.last_pause <= now()) thread.last_pause += rounds * period;
+  if (idles) {
+    for (VirtualTime* time : {&thread.worked_at, &host.spin.since, &host.spin.idle.last})
+      *time += rounds * period;
+  }
+  host.core.advance_to(now() + rounds * period);
+  count_instructions(rounds % kSliceInstructions * steps);
+  return rounds;
+}
+
+// After an idle call. True if it has skipped a known round, or awaits the end of one.
+bool PollSkipper::recalls(Thread& thread) {
+  Host& host = this_host();
+  const auto [found, happenings, turn, polling] = std::exchange(awaited_, {});
+  if (const KnownRound* round = found.round;
+      round && now() == round->start + round->period && host.spin.idle.others == round->calls &&
+      thread.registers.rip == round->rip && host.happenings == happenings && host.core.turns() == turn &&
+      host.meter.times().polling == polling) {
+    skip(thread, std::min<uint64_t>(found.rounds, kSkipMax / round->period), round->period, round->steps,
+         true);
+    host.spin.polls_to_pass = kRealRounds + 1;
+    if (found.rounds >= kRoundsToKeepMin)
+      idle_stops_to_pass_ = std::max(idle_stops_to_pass_, kIdleStopsToPassMin);
+    return true;
+  }
+  awaited_ = {known_.find(thread, slopes_), host.happenings, host.core.turns(), host.meter.times().polling};
+  host.spin.polls_to_pass = awaited_.found.round ? 0 : kPollsToPassMin;
+  return awaited_.found.round != nullptr;
+}
+
+void PollSkipper::keep(const Thread& thread) {
+  KnownRound* round = known_.add(thread, slopes_);
+  if (!round) return;
+  round->start = start_.time;
+  round->period = period_;
+  round->steps = steps_;
+  round->calls = this_host().spin.idle.others;
+}
+
 void PollSkipper::end_later_round(Thread& thread) {
   interrupt();
   if (period_ == Duration{}) return skip_rest_of_turn(thread);
+  Host& host = this_host();
+  const int64_t calls = host.spin.calls - start_.fruitless_calls;
+  slopes_.require(!idles_ || calls == 0);
   const int64_t proven = conclude(thread);
   has_proven_ = proven != 0;
-  const OnlyWatchedAccesses only_watched;
-  const int64_t rounds = (look_ahead(now() + proven * period_) - now()) / period_ - kRealRounds - 1;
-  if (rounds <= 0) return;
-
-  Host& host = this_host();
+  if (keeps_ && is_lasting_ && idles_ && polls_ == 1 && proven >= kRoundsToKeepMin && !host.rdma)
+    keep(thread);
+  const int64_t rounds = skip(thread, proven, period_, steps_, idles_);
+  if (rounds == 0) return;
   slopes_.advance(rounds);
-  if (thread.last_pause >= start_.time && thread.last_pause <= now()) thread.last_pause += rounds * period_;
-  host.spin.calls += rounds * (host.spin.calls - start_.fruitless_calls);
-  host.core.advance_to(now() + rounds * period_);
-  count_instructions(rounds % kSliceInstructions * steps_);
+  host.spin.calls += rounds * calls;
   if (rounds >= kSliceInstructions / steps_) in_polling_ = {};
-  if (polls_ == 0 || rounds * period_ < steps_ * kSkipMinForStep) return;
+  if (polls_ == 0 || rounds * period_ < (idles_ ? kRoundsToKeepMin * period_ : steps_ * kSkipMinForStep))
+    return;
   poll_failures_ = 0;
+  idle_stops_to_pass_ = kIdleStopsToPassMin;
   in_polling_ = {};
   host.spin.polls_to_pass = (kRealRounds + 2) * polls_;  // those that are left before the event
 }

@@ -9,6 +9,7 @@
 // journal/skipping-polling-loops.md has what it gains.
 #pragma once
 
+#include "runtime/exec/known_rounds.hpp"
 #include "runtime/exec/loop_proof.hpp"
 
 namespace slowlight::runtime {
@@ -26,10 +27,18 @@ class PollSkipper final : public LoopProof {
   // those pass.
   void consider(Thread& thread, const void* queue);
 
+  void forget() {
+    known_.clear();
+    awaited_ = {};
+  }
+
  private:
   void unless_disturbed(Thread& thread, void (*action)(Thread&)) override;
   void end_later_round(Thread& thread) override;
   void skip_rest_of_turn(Thread& thread);
+  int64_t skip(Thread& thread, int64_t proven, Duration period, uint32_t steps, bool idles);
+  bool recalls(Thread& thread);
+  void keep(const Thread& thread);
 
   // After slices. Results depend on which turns are skipped, and a debugger stops the skipping of polls. So
   // the two share nothing.
@@ -40,6 +49,15 @@ class PollSkipper final : public LoopProof {
 
   bool has_proven_ = false;     // at its last try
   uint32_t poll_failures_ = 0;  // in a row, after polls
+
+  KnownRounds known_;
+  // One real round must show that the calls of a known one still find nothing.
+  struct {
+    KnownRounds::Found found;
+    uint64_t happenings = 0, turn = 0;
+    Duration polling{};  // as the meter has it
+  } awaited_;
+  uint32_t idle_stops_to_pass_ = 0;  // with no new proof
 };
 
 }  // namespace slowlight::runtime

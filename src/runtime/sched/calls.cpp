@@ -111,7 +111,8 @@ const SyscallEntry* entry_of_call(const Thread& thread) {
 
 // See Repeats::calm_until.
 [[gnu::always_inline]] inline VirtualTime find_calm(Host& host, const Thread& thread) {
-  return polls_plainly(thread) ? host.next_event() : kTimeZero;
+  return host.spin.calls != 0 && runs_plainly(thread) && !calls_are_nearly_free() ? host.next_event()
+                                                                                  : kTimeZero;
 }
 
 [[gnu::hot, gnu::flatten, gnu::noinline]] void call_handler(Thread& thread) {
@@ -183,10 +184,10 @@ const SyscallEntry* entry_of_call(const Thread& thread) {
 
 }  // namespace
 
-bool polls_plainly(const Thread& thread) {
+bool runs_plainly(const Thread& thread) {
   const Host& host = this_host();
-  return host.spin.calls != 0 && host.core.runnable.empty() && host.poll_backoff == 0 && !host.debugged &&
-         !thread.attention && !calls_are_nearly_free() && !is_timeless(thread);
+  return host.core.runnable.empty() && host.poll_backoff == 0 && !host.debugged && !thread.attention &&
+         !is_timeless(thread);
 }
 
 void charge_fruitless_call(Intent intent) {

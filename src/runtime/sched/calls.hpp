@@ -30,8 +30,8 @@ void read_tsc(Thread& thread);
 // Carries out cpuid on the thread's registers. It takes no time.
 void identify_cpu(Thread& thread);
 
-// Whether a further fruitless call would do nothing but move the clock, unless it meets an event.
-bool polls_plainly(const Thread& thread);
+// Whether nothing but an event could come between its calls, or change their cost.
+bool runs_plainly(const Thread& thread);
 
 // For what has no handler, and so cannot block.
 void charge_fruitless_call(Intent intent);

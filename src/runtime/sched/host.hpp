@@ -233,6 +233,16 @@ struct Process : ProcessCommon, ListNode<> {
   SignalAction& action(int signal) { return actions[signal - 1]; }
 };
 
+// See note_idle_call.
+struct IdleCalls {
+  uint32_t in_a_row = 0;
+  VirtualTime last;
+  Region read{};  // by the last
+  // Hashes of the repeatable calls and their times: since the last, and between it and the one before.
+  uint64_t since = 0, others = 0;
+  bool is_followed = false;  // by a proof, which a stop would end
+};
+
 // How long the host has done nothing but poll. See polling.hpp.
 struct Spin {
   int64_t calls = 0;
@@ -243,6 +253,7 @@ struct Spin {
   uint32_t polls_to_pass = 0;   // see note_empty_poll
   uint8_t reads_amid_work = 0;  // see note_counted_call
   bool is_calm = false;         // nothing has happened since Skipping::next_look was set
+  IdleCalls idle;
 };
 
 // See exec/joint_skipper.hpp.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "runtime/fd/descriptors.hpp"
+#include "runtime/sched/calls.hpp"
 #include "runtime/sched/computing.hpp"
 #include "runtime/sched/scheduler.hpp"
 
@@ -58,6 +59,24 @@ void back_off_until(VirtualTime end) {
     default:
       return false;
   }
+}
+
+// The stop leaves out a draw of Starving's, which comes to nothing unless a timeout is near.
+void note_idle_call(const void* file, Region read) {
+  constexpr uint32_t kCallsOfLoopMin = 2, kCallsBetweenStops = 64;
+  Host& host = this_host();
+  Thread& thread = this_thread();
+  IdleCalls& idle = host.spin.idle;
+  const bool is_followed = idle.is_followed;
+  idle = {thread.worked_at == idle.last ? idle.in_a_row + 1 : 1, now(), read, 0, idle.since};
+  if (is_followed || idle.in_a_row < kCallsOfLoopMin || host.is_counted || !host.port->config.skips_polling ||
+      !runs_plainly(thread) || host.terminated || host.call_cost < kFruitlessCostMin ||
+      thread.starving.is_on() || host.timers.next_time() <= now() + host.call_cost ||
+      host.spin.polls_to_pass-- != 0)
+    return;
+  host.spin.polls_to_pass = kCallsBetweenStops;
+  thread.polled_queue = file;
+  thread.attention = true;
 }
 
 bool reports_events(uint64_t number) {

@@ -59,12 +59,14 @@ inline void note_fruitless_call(Intent intent) {
 
 // For a handler that has found nothing, without waiting or changing anything. It gives the same result until
 // something happens on the host, if its first so many arguments are the same; and so are the header, if
-// it has read one, and its vectors. See repeats.hpp.
-inline long note_repeatable(long result, uint32_t arguments, GuestPtr<const msghdr> header = {}) {
+// it has read one, its vectors and the timeout. See repeats.hpp.
+inline long note_repeatable(long result, uint32_t arguments, GuestPtr<const msghdr> header = {},
+                            GuestPtr<const timespec> timeout = {}) {
   Host& host = this_host();
   if (host.spin.calls != 0)  // or it is no loop yet
     host.repeats.note(this_thread().registers, result, arguments,
-                      reinterpret_cast<const msghdr*>(header.address()));
+                      reinterpret_cast<const msghdr*>(header.address()),
+                      reinterpret_cast<const timespec*>(timeout.address()));
   return result;
 }
 
@@ -81,6 +83,11 @@ inline void note_empty_poll(const void* queue) {
   thread.polled_queue = queue;
   thread.attention = true;
 }
+
+// For a handler that has succeeded, and so is useful, but is *idle*: it has left `file` as it was, and would
+// do so again if its first four arguments and what it has `read` were the same. libevent sets a timer so in
+// every round. Now and then the thread stops, as for an empty completion queue.
+void note_idle_call(const void* file, Region read);
 
 // After any call or rdtsc. A spell's first reads of a clock are no sign that the host is waiting.
 inline void note_counted_call(Spin& spin, Price price) {

@@ -11,6 +11,7 @@
 
 #include "base/time.hpp"
 #include "contract/registers.hpp"
+#include "freestanding/words.hpp"
 
 namespace slowlight::runtime {
 
@@ -23,11 +24,13 @@ class Repeats {
         if (registers.arguments[i] != arguments[i] && i < argument_count) return false;
       }
       if (!guest_header) return true;
-      if (!is_same(*guest_header, header)) return false;
+      if (!have_same_words(*guest_header, header) ||
+          (guest_timeout && !have_same_words(*guest_timeout, timeout)))
+        return false;
 #pragma GCC unroll 4
       for (size_t i = 0; i < std::size(vectors); ++i) {
         if (i == header.msg_iovlen) break;
-        if (!is_same(header.msg_iov[i], vectors[i])) return false;
+        if (!have_same_words(header.msg_iov[i], vectors[i])) return false;
       }
       return true;
     }
@@ -39,6 +42,8 @@ class Repeats {
     const msghdr* guest_header;  // it has passed its check, which only another call could undo
     msghdr header;
     iovec vectors[4];
+    const timespec* guest_timeout;  // likewise, and only with a header
+    timespec timeout;
   };
 
   // Before this, the running thread's calls meet no event, signal or other thread.
@@ -61,7 +66,8 @@ class Repeats {
   }
 
   // See note_repeatable(), in polling.hpp.
-  void note(const contract::Registers& registers, long result, uint32_t arguments, const msghdr* header);
+  void note(const contract::Registers& registers, long result, uint32_t arguments, const msghdr* header,
+            const timespec* timeout);
 
   // Null unless the call is one that was noted.
   const Call* find(const contract::Registers& registers) const {
@@ -73,17 +79,6 @@ class Repeats {
 
  private:
   static constexpr uint32_t kCallsMax = 8;
-
-  // By words, where memcmp would be a call.
-  template <class T>
-  static bool is_same(const T& first, const T& second) {
-    uint64_t difference = 0;
-#pragma GCC unroll 8
-    for (size_t i = 0; i < sizeof(T) / sizeof difference; ++i)
-      difference |=
-          reinterpret_cast<const uint64_t*>(&first)[i] ^ reinterpret_cast<const uint64_t*>(&second)[i];
-    return difference == 0;
-  }
 
   VirtualTime calm_until_;
   uint32_t count_ = 0;

@@ -159,8 +159,8 @@ bool holds_already(const uint32_t* checked, uint32_t value) {
     const auto header = (guest_headers + received).as<msghdr>();
     const long result = receive_message(*socket, header, sizeof(mmsghdr), flags & ~MSG_WAITFORONE);
     if (result < 0 && received == 0)
-      return socket->found_nothing(result, flags) && !guest_timeout ? note_repeatable(result, 5, header)
-                                                                    : result;
+      return socket->found_nothing(result, flags) ? note_repeatable(result, 5, header, guest_timeout)
+                                                  : result;
     if (result < 0) {
       if (result != -EAGAIN && result != -EINTR && result != kRestartable && result != kNeverRestart)
         socket->defer_error(-result);

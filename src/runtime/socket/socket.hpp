@@ -65,9 +65,7 @@ class Socket : public File {
   int call_flags(int given) const { return nonblocking() ? given | MSG_DONTWAIT : given; }
 
   // Whether receive(), with these flags, has neither waited nor changed anything.
-  bool found_nothing(long result, int flags) const {
-    return result == -EAGAIN && flags & MSG_DONTWAIT && kind == FileKind::kSocket;
-  }
+  bool found_nothing(long result, int flags) const { return result == -EAGAIN && flags & MSG_DONTWAIT; }
 
   const uint8_t domain;
   const uint8_t type;  // without SOCK_NONBLOCK and SOCK_CLOEXEC

@@ -2,6 +2,7 @@
 #include <sys/timerfd.h>
 
 #include "runtime/fd/descriptors.hpp"
+#include "runtime/sched/polling.hpp"
 #include "runtime/time/clocks.hpp"
 
 namespace slowlight::runtime {
@@ -30,12 +31,15 @@ class TimerFile final : public File {
     return {long_timespec(interval_), next ? long_timespec(*next - own_time()) : timespec{}};
   }
 
-  void set(const itimerspec& setting, bool absolute) {
+  // Returns whether that has changed anything.
+  bool set(const itimerspec& setting, bool absolute) {
+    const std::pair before(expiry_, interval_);
     const LongDuration value = to_long_duration(setting.it_value);
     interval_ = to_long_duration(setting.it_interval);
     expire_at(value == 0s ? Expiry{}
               : absolute  ? since_time_zero(clock_, setting.it_value)
                           : own_time() + value);
+    return before != std::pair(expiry_, interval_) || is_due() || (expiry_ && !absolute);
   }
 
  private:
@@ -98,7 +102,8 @@ long sys_timerfd_settime(int fd, int flags, GuestPtr<const itimerspec> guest_set
   TimerFile* timer = nullptr;
   if (const long error = find_timer(fd, timer)) return error;
   if (old_setting != nullptr && !write_guest(old_setting, timer->setting())) return -EFAULT;
-  timer->set(setting, flags & TFD_TIMER_ABSTIME);
+  if (!timer->set(setting, flags & TFD_TIMER_ABSTIME) && old_setting == nullptr)
+    note_idle_call(timer, {guest_setting.address(), sizeof setting});
   return 0;
 }
 

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness import GUESTS, experiment, program, slowlight
+from harness import GUESTS, experiment, fat_tree, program, slowlight
 from stock import run_everywhere
 
 HEAD = r"""
@@ -93,6 +93,94 @@ def test_random_loops_end_as_if_every_round_were_made(lab, seed):
     plain, skipped = lab.run(settings, env=EVERY_ROUND), lab.run(settings)
     assert skipped.text(0).splitlines() == plain.text(0).splitlines() and skipped.digest == plain.digest
     assert calls_made(skipped) < 0.9 * calls_made(plain)
+
+
+# Ways to tell the time, each with the nanoseconds of its unit.
+CLOCKS = {"us()": 1000, "ns(CLOCK_MONOTONIC) / 1000": 1000, "ns(CLOCK_REALTIME) >> 7": 128,
+          "(unsigned long)ns(CLOCK_MONOTONIC) / 1000000": 1e6, "seconds()": 1e9, "us() * 1000": 1,
+          "(int)(ns(CLOCK_MONOTONIC) / 100)": 100, "ns(CLOCK_MONOTONIC) * 1e-9": 1e9,
+          "(long)(ns(CLOCK_MONOTONIC) * 0.37)": 1 / 0.37, "__rdtsc() / 3e9": 1e9, "ns(CLOCK_MONOTONIC)": 1}
+ASIDES = ["", "", "", "++pair.one, ++pair.other;", "last = now;", "sum += now;", "wide += (long)now % 7 == 3;",
+          "if (now == middle) ++narrow;", "if (1 / (now - middle + 0.5) > 0) own = 1;", "memory.high = now;",
+          "if (now > last) last = now, ++narrow;", "copy = *(struct pair*)&pair, pair.one = now;"]
+EVENT_POLLS = [*POLLS[:3], "recv(ends[0], &byte, 1, MSG_DONTWAIT) > 0", "0",
+               "recvmmsg(fd, &(struct mmsghdr){{header}}, 1, 0, &(struct timespec){{0}}) > 0"]
+SETTINGS = ["", "timerfd_settime(timer, 0, &never, 0);", "timerfd_settime(timer, 0, &never, 0);",
+            "timerfd_settime(timer, TFD_TIMER_ABSTIME, &once, 0);", "timerfd_settime(timer, 0, &once, 0);"]
+EVENT_HEAD = """#include <sys/timerfd.h>
+    struct mmsghdr { struct msghdr header; unsigned bytes; };
+    static struct pair { long one, other; } pair, copy;
+    static struct itimerspec never, once;
+    static int timer, ends[2];
+    static double seconds(void) {
+      struct timeval time;
+      gettimeofday(&time, &(struct timezone){0});
+      return time.tv_sec % 1000 + time.tv_usec / 1e6; }"""
+EVENT_START = """timer = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
+    socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
+    epoll_ctl(poller, EPOLL_CTL_ADD, fd, &(struct epoll_event){EPOLLIN});
+    epoll_ctl(poller, EPOLL_CTL_ADD, timer, &(struct epoll_event){EPOLLIN | EPOLLET});"""
+
+
+def event_loop(draw):
+    """It waits for one deadline after another, of which it has a few, as libevent does."""
+    clock, unit_ns = draw.choice(list(CLOCKS.items()))
+    return f"""{{ static __typeof__({clock}) deadlines[3], middle, last, sum;
+        for (int job = 0; job < 12; ++job) {{
+          const long wait = 20000 + (job * job * {draw.randint(1, 90000)}) % 300000;
+          const __typeof__(last) first = {clock};
+          deadlines[job % 3] = first + wait / {unit_ns:f};
+          middle = first + wait / {unit_ns:f} / 2;
+          start = ns(CLOCK_MONOTONIC) + {draw.randint(1, 400000)};
+          once.it_value = (struct timespec){{start / 1000000000, start % 1000000000}};
+          for (volatile __typeof__(last)* next = deadlines + job % 3;;) {{
+            {draw.choice(SETTINGS)}
+            if ({draw.choice(EVENT_POLLS).format()}) recv(fd, &byte, 1, 0), ++ticks;
+            const __typeof__(last) now = {clock};
+            {draw.choice(ASIDES)}
+            if (now {draw.choice([">", ">="])} *next) break;
+          }}
+          printf("%ld %ld %d %ld %d %ld %ld %a %a\\n", ns(CLOCK_MONOTONIC), wide, narrow, ticks, memory.high,
+                 pair.one + pair.other, copy.one, (double)last, (double)sum);
+        }} }}"""
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("SLOWLIGHT_TEST_SEEDS", 6))))
+def test_drawn_event_loops_end_as_if_every_round_were_made(lab, seed):
+    draw = random.Random(f"events {seed}")
+    build(lab, EVENT_START + "".join(event_loop(draw) for _ in range(20)), ["-O2", "-O0", "-Os"][seed % 3],
+          EVENT_HEAD)
+    host = draw.choice([{}, {}, {"call_cost": "12500ps"}, {"call_cost": "7ns", "cores": 2}])
+    host = {3: {"cpu": "counted"}, 4: {"call_cost": 0}}.get(seed % 6, host) | {"uptime": "1985ms"}
+    settings = experiment(program(0, "./poll"), program(7, "bash", "-c", SENDER), host=host,
+                          topology=fat_tree(latency="100us"))
+    plain, skipped = lab.run(settings, env=EVERY_ROUND), lab.run(settings)
+    spread = lab.run(settings, "--local", 2, "--threads", 1)
+    assert skipped.text(0).splitlines() == plain.text(0).splitlines()
+    assert skipped.digest == plain.digest == spread.digest and calls_made(skipped) == calls_made(spread)
+
+
+def test_an_event_loop_that_sets_its_timer_in_every_round_waits_for_minutes(lab):
+    build(lab, EVENT_START + """for (int job = 1; job <= 300; ++job) {
+          for (const double end = seconds() + 0.9; seconds() < end && seconds() > end - 1;)
+            timerfd_settime(timer, 0, &never, 0), epoll_wait(poller, &event, 1, 0);
+        }
+        printf("%ld", us() % 1000000000);""", functions=EVENT_HEAD)
+    output = lab.run(experiment(program(0, "./poll"), stop="300s"))
+    assert int(output.text(0)) == pytest.approx(270_000_000, abs=600)
+
+
+@pytest.mark.parametrize("body, host", [
+    ("", {"call_cost": 0}), ("++pair.one, ++pair.other;", {}), ("recv(ends[0], &byte, 1, MSG_DONTWAIT);", {}),
+    ("recvmmsg(fd, &(struct mmsghdr){header}, 1, 0, &(struct timespec){0});", {}), ("seconds();", {}),
+    ("struct mmsghdr all[64]; for (int i = 0; i < 64; ++i) all[i].header = header;"
+     "recvmmsg(fd, all, 64, 0, 0);", {}),
+    ("if (__rdtsc() / 3e9 < 0.5) break;", {"cpu": "counted"})])
+def test_loops_of_every_listed_kind_are_skipped(lab, body, host):
+    build(lab, EVENT_START + f"""for (start = ns(CLOCK_MONOTONIC); ns(CLOCK_MONOTONIC) - start < 1e9;) {{
+            {body} }}""", functions=EVENT_HEAD)
+    output = lab.run(experiment(program(0, "./poll"), host=host))
+    assert output.summary["virtual_ns"] >= 1e9 and calls_made(output) < 1_000_000
 
 
 @pytest.mark.parametrize("poll", POLLS)
