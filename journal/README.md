@@ -46,6 +46,9 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Turns beside a computation](turns-beside-a-computation.md)
 - [Skipping polling loops exactly](skipping-polling-loops.md)
 - [A counted CPU, and several cores](counted-cpu.md)
+- [Real pollers](real-pollers.md)
+- [Notes in place of single steps](noted-accesses.md)
+- [The bound on quicker translated code](bound-of-translated-code.md)
 - [One order of memory on counted cores](one-order-of-memory.md)
 - [One way to watch a thread](observers.md)
 - [The verbs front](the-verbs-front.md)

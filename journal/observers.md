@@ -19,4 +19,6 @@ followed from the path and from the order of its tests.
 
 Those that may wait come first, since the step is then fetched again, and the others must see it only once. A rehearsal is no observer: its steps are undone, so nothing may see them.
 
+Starving now [takes notes](noted-accesses.md) in place of most steps.
+
 The interface is a concept and not a base class. Every return to a guest asks whether any observer wants steps, and so that stays five inlined tests. It also lets the unit tests use it without a runtime.

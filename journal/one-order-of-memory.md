@@ -14,7 +14,7 @@ A ring with no atomic instruction still passed 9,720 µs of work in 6,770. [Its 
 | **Translated code tests the count before each access, and stops only if something lies behind** | Chosen. It gives the reference's digests. |
 | The same with one budget, so that loops stop too | Not built. It needs no drawn deadline, but threads that compute in registers would switch in every round. |
 | Leave out `push`, `pop`, `call` and `ret` | Not built. It is right for sound programs only, and so a guess. |
-| Stamp cache lines, and undo the thread that is ahead | Not built yet. It is the way to make threads that share little fast again. |
+| Stamp cache lines, and undo the thread that is ahead | Not built. [Looking ahead](noted-accesses.md) does its job. |
 
 ## What keeps it exact
 
@@ -25,7 +25,7 @@ A ring with no atomic instruction still passed 9,720 µs of work in 6,770. [Its 
 - Exact times bring back rhythms: a waiter that pauses could meet the holder at one place for ever. A random pause would stop loops from being skipped, so each thread's pause is longer by a fixed, seeded part of an instruction.
   The stalls of `starving.hpp` stay, since reads of a clock put every thread on one grid of 2 ns.
 
-## The cost
+## The cost, before [looking ahead](noted-accesses.md)
 
 Wall seconds with four counted cores, on a crowded machine. Each range is of three alternating runs. A sort is `qsort` of 200 numbers, and 0.2 s of each figure is the launch.
 

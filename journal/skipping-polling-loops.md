@@ -34,7 +34,9 @@ output and digests of patched code. 240 of them are a test. With the bound for p
 Hand-written waits in C (GCC at five levels, Clang, static), C++'s `chrono`, Go, Rust, Java and Python gave patched code's digests too,
 with the same count of calls on one worker and on three. They took in CPU timers, `fork`, mapped files, UDP, TCP, Linux's stack and SIGTERM.
 
-## What is not skipped
+## What was not skipped
+
+[Real pollers](real-pollers.md) has since added division, floating point and vectors.
 
 Division, floating point and masks other than the low bits, so hardly an interpreter's loop and no conversion to microseconds; `poll` and `select`; Linux's
 stack's sockets; counters in shared memory or in vector registers; and two threads that poll side by side.

@@ -100,7 +100,8 @@ CLOCKS = {"us()": 1000, "ns(CLOCK_MONOTONIC) / 1000": 1000, "ns(CLOCK_REALTIME) 
           "(unsigned long)ns(CLOCK_MONOTONIC) / 1000000": 1e6, "seconds()": 1e9, "us() * 1000": 1,
           "(int)(ns(CLOCK_MONOTONIC) / 100)": 100, "ns(CLOCK_MONOTONIC) * 1e-9": 1e9,
           "(long)(ns(CLOCK_MONOTONIC) * 0.37)": 1 / 0.37, "__rdtsc() / 3e9": 1e9, "ns(CLOCK_MONOTONIC)": 1}
-ASIDES = ["", "", "", "++pair.one, ++pair.other;", "last = now;", "sum += now;", "wide += (long)now % 7 == 3;",
+ASIDES = ["", "", "", "++pair.one, ++pair.other;", "last = now;", "sum += now;",
+          "wide += (long)now % 7 == 3;",
           "if (now == middle) ++narrow;", "if (1 / (now - middle + 0.5) > 0) own = 1;", "memory.high = now;",
           "if (now > last) last = now, ++narrow;", "copy = *(struct pair*)&pair, pair.one = now;"]
 EVENT_POLLS = [*POLLS[:3], "recv(ends[0], &byte, 1, MSG_DONTWAIT) > 0", "0",

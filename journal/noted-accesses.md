@@ -1,0 +1,45 @@
+# Notes in place of single steps
+
+## The problem
+
+Two things needed to see each access, and both paid for a stop or more.
+
+- **Starving threads.** A timeout beside another thread starts up to 32,768 steps, and each unknown instruction was a trip to the worker. That was most of the time of Go's HTTP server and clients.
+- **[One order of memory](one-order-of-memory.md).** Counted threads side by side switched at nearly every access. A ring of four took 49 s, and the release, which was wrong, under one.
+
+## One mechanism
+
+Before an access, translated code jumps to the runtime with the place of a *note*, which has the instruction's operands. The runtime saves the general registers, runs C++, and jumps back.
+It has no lookup, no `popf` and no trip to the worker, and all logic stays in the one place that steps use too. What no note can tell, such as a string copy, is still a step.
+
+| Option | Outcome |
+|---|---|
+| Share decoded steps between processes | Not built. It would spare the trips, and leave 55 ns for every instruction. |
+| Test a table of stamps in line | Not built. It needs a tag and no flags, so about ten instructions for each access, and each client would need code of its own. |
+| **A jump to C++** | Chosen |
+
+Starving runs a second translation of the files, with its own directory. It counts its steps by the count of instructions, so it stops following a thread just where it did. Generated code is still stepped.
+
+## Looking ahead on counted cores
+
+The plan was to let a thread run ahead for real, and undo it when another conflicts. Then every call, event and device must know of threads that are ahead, and a thread must be run again to a time in the past.
+
+Instead each thread has a *trial*, alone, which is undone at once. The first time at which one has changed a word and another has touched it ends the look, as does a call or an event. Up to then all accesses are free,
+and the threads run through the usual scheduler. So code runs twice, but nothing outside `exec/foresight.cpp` can meet a guess, and a look may end early for any reason.
+
+- **Words, not lines,** so neighbours in a cache line do not conflict. Views of one page are known by the page.
+- **A store that changes nothing is a load.** Otherwise three waiters at a test-and-set lock would conflict with each other.
+- **A trial that comes back to its state spins,** and the thread then leaves out whole rounds up to the look's end. That is the sleep until a store.
+- **A deadline within a look is no switch,** since nothing can happen there.
+
+## Results
+
+RESULTS
+
+## What failed
+
+`[[gnu::flatten]]` on the handler of notes reached the whole executor through the end of a trial. The link then took minutes, and once did not end.
+
+## What is left
+
+Processes that share a mapping get no look, since a trial would need a change of real process. Nor do hosts with niceness, whose times round. A trial ends at any call, even a read of the clock.
