@@ -173,6 +173,11 @@ void LoopProof::after_step(Thread& thread) {
   if (slopes_.has_failed() ||
       ++steps_ > (reads_microseconds_ || queue_ ? kLongRoundStepsMax : kRoundStepsMax))
     return interrupt();
+  if (pays_ && phase_ == Phase::kFirstRound && std::exchange(awaits_call_, false)) {
+    aim(thread, queue_, visits_);
+    return begin_first_round(thread, bends_);
+  }
+  if (awaits_call_ && time_reached(thread) == start_.time) return;
   const Duration lasted = time_reached(thread) - start_.time;
   if (reads_microseconds_ && lasted % 1us != Duration{}) return;
   if (thread.registers.rip != rip_ || thread.registers.rsp != rsp_ || last_queue_ != queue_ ||

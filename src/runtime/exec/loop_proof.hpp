@@ -67,8 +67,9 @@ class LoopProof {
     VirtualTime time, clock;  // the thread's, and the host's
     int64_t fruitless_calls;
     uint32_t pauses;
-  } start_{};          // what a round adds to, beside the guest's own state
-  Duration period_{};  // of the first round, once that is over
+  } start_{};                 // what a round adds to, beside the guest's own state
+  bool awaits_call_ = false;  // to begin the first round anew after it, and so outside any inner loop
+  Duration period_{};         // of the first round, once that is over
   Slopes slopes_;
 
  private:

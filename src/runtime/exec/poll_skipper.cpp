@@ -52,6 +52,7 @@ void PollSkipper::consider(Thread& thread, const void* queue) {
   const bool is_known = std::exchange(has_proven_, false) && queue && queue == queue_ &&
                         rip_ == thread.registers.rip && rsp_ == thread.registers.rsp;
   if (Rdma* rdma = this_host().rdma) rdma->begin_watch();
+  awaits_call_ = !queue && &tries == &in_polling_;
   aim(thread, queue, queue ? 1 : (tries.failures - 1) % kVisitsMax + 1);
   if (!is_known)
     return begin_first_round(thread, (queue ? poll_failures_ : tries.failures) / (kVisitsMax + 1) % 2 == 0);
