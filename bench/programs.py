@@ -4,7 +4,7 @@
     bench/programs.py go ring --slowlight ../old/build/slowlight --slowlight build/slowlight
     bench/programs.py mutilate mutilate-blocking --mutilate PATH
 
-It needs Go, ngtcp2's examples and OpenSSL's command; the mutilate cases need memcached, and a build of
+It needs Go, Open MPI, ngtcp2's examples and OpenSSL's command; the mutilate cases need memcached and
 github.com/leverich/mutilate. Each line has the medians of wall and CPU seconds, with ranges, and the digest.
 """
 import argparse
@@ -21,6 +21,7 @@ from typing import Any
 ROOT = Path(__file__).resolve().parents[1]
 SET_UP = f"""for name in ring sorts queue closed_loop; do cc -O2 -pthread $name.c -o $name; done
              CGO_ENABLED=0 go build -o web {ROOT}/examples/programs/web.go
+             mpicc -O2 -o all_reduce {ROOT}/examples/programs/all_reduce.c
              mkdir www; head -c 4000000 /dev/zero > www/4MB
              openssl req -x509 -newkey ed25519 -nodes -subj /CN=h0 -keyout www/key \
                  -out www/cert 2> /dev/null"""
@@ -63,6 +64,8 @@ CASES = {
     "python": pairs(8, ["./echo.py"], ["./echo.py", "PEER", "2000"], stop="200ms"),
     "usrsctp": {"programs": [{"run": ["sctp", "{index}", "{flows}"]}], "stop": "20s",
                 "traffic": {"sizes": "websearch", "load": 0.5, "duration": "5ms"}},
+    "mpi": {"programs": [{"run": ["mpi", "0-31", "mpirun", "./all_reduce"]}], "stop": "1s",
+            "host": {"rdma": {}}, "switch": {"port_buffer": "8MB"}},
     "mutilate": mutilate(),
     "mutilate-blocking": mutilate("--blocking"),
 }
