@@ -46,3 +46,8 @@ It still reads every manifest and segment once, so it is linear, and dearer wher
 | A worker's files | 2,212; 100,130 | 1,141; 1,256 | 1,052; 1,305 |
 
 Memory and files meet the aim. **The takeover misses it narrowly, at 2.0 and 2.2 times,** and the heir's memory is three times as large just after it. Filling a new standby is still linear, and was not timed.
+
+Later, segments were checked in the pass that reads the manifests, two listings left out the epochs' names, and collecting pins skipped the blocks that have none. **It still misses:** 1.32 s against 0.37 and 0.42, beside a load of 65. Just before, it was 1.67 against 0.38 beside a load of 35, so the gain is not shown.
+To be flat, a standby would have to keep its history as it follows, and a worker its list of segments.
+
+A joined file was read in preference to the single ones beside it, even if it was damaged, and writing it again gave the damage a new hash. It is now held to the hash in its name whenever it is read.

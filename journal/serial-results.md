@@ -67,6 +67,9 @@ A step's first flow by id finishes last, so nearly all 4.65 million rows fell du
 Drawing the flows with their waits, their ideal times, and each job's use of the hosts' links were two thirds of the thread's time, and none depends on the run. The first two now run a batch ahead on two threads (`FlowFeed`),
 and the links are booked in 13 shares. They went in together. The tables are the same, byte for byte. `verify` reads `flows.csv` ahead on other threads, finds an awaited flow by its place, and checks links side by side. `job_flows.csv` is still read on one.
 
+Later the loads and slowdowns, and the booking of links, each got a thread beside that one, and numbers a plainer parser. `verify` then took 1.64, 1.61 and 1.81 s against 3.36, 3.28 and 2.30, in turn on a busy machine.
+Huge pages for its 400 MB of flows took all the gain back, since clearing them cost 1.2 s. The booking thread now makes the next pages.
+
 Having the workers make the rows was not built. A flow's ideal time and critical path follow those that it waits for, on any worker, so that needs an exchange for each link of a chain, or every worker would walk all flows.
 
 ## The end of 65,536 hosts
@@ -76,15 +79,18 @@ They leave 262,000 files and folders, which took 19 s: 10 to make, 1 to look at 
 Sixteen threads kept 1.2 cores busy, since each new folder locks `hosts/` against every look-up. One thread now makes the folders first. Over 40,000 files are synced with their file system, and looked at side by side.
 Together that took 7.5 s, once. Less needs fewer files.
 
+Later a new file took 8 calls for 15, the sync began before the closing tables, and those read the hosts' files side by side. Beside a load of 60 to 100 the end took 11 s against 13.5, once each, of which 4.5 s waited for the disk.
+In the first commit, syncing the program took 2 s, because Linux visits all 65,536 mappings of each page that it writes out. A worker now starts that before any host maps it, and the profile no longer shows it.
+
 A third of the coordinator's set-up was a copy of a program's list of hosts for each host.
 
 ## A sweep's copies
 
 Each run's `committed/files/` has hard links to the sweep's pinned copies, where the modes allow. 100 runs of 16 hosts take 38 MB, of which the hosts' small files are over half. Links keep every run's folder whole by itself.
-A folder of blobs that the runs refer to would not. The price is that one damaged block is damage to all runs, as `verify` then says. Starting those 100 again took 2.2 s under a profiler, most of it auditing them for the report; that is unchanged.
+A folder of blobs that the runs refer to would not. The price is that one damaged block is damage to all runs, as `verify` then says. Starting those 100 again took 2.2 s under a profiler, most of it auditing them for the report.
+Runs that read the same files are now compared with today's once, and small ones are audited side by side: 1.5, 1.7 and 1.8 s against 2.6, 2.9 and 3.2, in turn on a busy machine. A pool of threads for that hung where the user's limit on processes refused some of them.
+If all 16 hosts report a flow, each further run takes 418 kB, half of it their 64 files and folders. So 2,000 would take 0.84 GB.
 
 ## What the tree lacks
 
 Deriving rows in four steps is only in f92a4793.
-
-A host's `{flows}` is one file, which its player reads whole at its start. So 100 million flows still fill 8 GB before the first packet. Flows that come as they fall due need another interface for players, and a stream for each host.

@@ -188,7 +188,7 @@ class Flows {
   }
 
   void check_row(const std::string& key, std::span<const Group* const> groups) const {
-    constexpr std::array<std::pair<const char*, int64_t>, 4> kPerMille = {
+    static constexpr std::array<std::pair<const char*, int64_t>, 4> kPerMille = {
         {{"p50", 500}, {"p95", 950}, {"p99", 990}, {"p99.9", 999}}};
     // To count those below the summary's percentiles takes no copy, and the groups go side by side.
     struct Tally {
