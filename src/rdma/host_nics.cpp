@@ -42,7 +42,8 @@ std::optional<VirtualTime> HostNics::advance(Cables& cables, VirtualTime horizon
   return host_turn_.to;
 }
 
-// What one NIC does reaches another through the host, in two bus delays.
+// What one NIC does reaches another through the host, in two bus delays. A host's only NIC needs no slices,
+// since it stops when the answer to what it has told could come.
 void HostNics::run_nics(VirtualTime horizon, VirtualTime host_wake) {
   const Duration delay = bus_.common.bus_delay;
   for (;;) {
@@ -52,8 +53,8 @@ void HostNics::run_nics(VirtualTime horizon, VirtualTime host_wake) {
       from = earliest(from, nic.next(), (*bus_.cables->next[index++])->time);
     const VirtualTime limit = std::min(horizon, host_due(host_wake) + delay);
     if (from >= limit) return;
-    const VirtualTime until =
-        earliest(limit, ordered, bus_.inner.until(from), from + std::min(2 * delay, Cables::kRenumberedMax));
+    const VirtualTime slice_end = count_ == 1 ? kNever : from + std::min(2 * delay, Cables::kRenumberedMax);
+    const VirtualTime until = earliest(limit, ordered, bus_.inner.until(from), slice_end);
     if (bus_.takes_shortcuts && until > from && from != in_order_at_) {
       run_apart(from, until);
     } else {

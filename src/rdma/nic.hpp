@@ -121,6 +121,7 @@ class alignas(64) Nic final : public Services {
   static bool is_marked(const Arrival& arrival) {
     return (arrival.tos & contract::kEcnMask) == contract::kEcnCongested;
   }
+  VirtualTime answer_due() const { return bus_.backlog.first_waking() + bus_delay_; }  // at the earliest
   Telling telling() const { return {now_ + bus_delay_, id_, bus_.cause}; }
   [[gnu::noinline]] void tell_host(const auto& event, ByteView more = {}) {
     bus_.backlog.add(telling(), event, more);

@@ -338,7 +338,8 @@ inline void Nic::end_lone_turns(Cruise& cruise) {
     steady_lane_ = std::countr_zero(ready);
   }
   Cruise cruise{lanes_[steady_lane_], 1U << steady_lane_ & ~paused_, transport_.device()};
-  const bool may_be_early = transport_.built_in() != nullptr;
+  const Duration early_max =
+      transport_.built_in() ? 2 * bus_delay_ : Duration{};  // no command can come sooner
   const VirtualTime limit = earliest(until, device_timer_at_);
   Inflow inflow;
   for (;; ++next) {
@@ -347,7 +348,7 @@ inline void Nic::end_lone_turns(Cruise& cruise) {
         inflow.goes_on_with(arrival) ||
         (arrival.time < limit && brief::is_write(arrival.brief) && begin_inflow(inflow, arrival, limit));
     const bool wants_ack = brief::wants_ack(arrival.brief);
-    if (is_quiet && !wants_ack && may_be_early) {
+    if (is_quiet && !wants_ack && arrival.time < now_ + early_max) {
       take_quietly(inflow, arrival);
       last_early = arrival.time;
       continue;

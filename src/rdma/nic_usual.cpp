@@ -10,6 +10,7 @@ namespace slowlight::rdma {
 
 [[gnu::flatten]] NextArrival Nic::run_alone(NextArrival next, VirtualTime until) {
   for (VirtualTime last_early;;) {
+    until = earliest(until, answer_due());
     if (has_met_usual_) next = run_steadily(next, until, last_early);
     const Arrival& arrival = **next;
     const VirtualTime end = earliest(arrival.time, until);
@@ -43,7 +44,7 @@ inline bool Nic::take_lone_turns(VirtualTime end) {
     now_ = start;
     transmit(stream);
     start = latest(free_at_, stream.send_at);
-  } while (start < earliest(end, first_timer_, device_timer_at_) &&
+  } while (start < earliest(end, first_timer_, device_timer_at_, answer_due()) &&
            uint8_t(occupied_ & ~paused_) == 1 << index && lane.replies.empty() && touched_.empty() &&
            !stream.is_held());
   if (stream.send_at > now_ || stream.is_held()) {

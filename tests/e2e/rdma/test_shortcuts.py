@@ -54,6 +54,15 @@ def test_a_law_that_was_idle_sees_what_it_would_have(lab, seed):
     assert_alike(quick, lab.run(settings, env=GENERAL))
 
 
+@pytest.mark.parametrize("seed", [FIRST, LAST])
+def test_an_only_nic_stops_for_its_hosts_answers(lab, seed):
+    settings = drawn(seed)
+    settings["host"]["nics"] = 1
+    settings["topology"]["latency"] = "2us"
+    settings["switch"].update({"shared_buffer": {"size": "8MB"}} if "pfc" in settings["switch"] else {})
+    assert_alike(lab.run(settings), lab.run(settings, env=GENERAL))
+
+
 def test_a_switch_sees_and_captures_the_same_bytes(lab):
     settings = drawn(1)
     settings["switch"]["tor"] = {"own": {"code": str(ROOT / "tests/fabric/fickle_switch.c")}}
