@@ -297,9 +297,7 @@ void RegisteredMemory::store(uint8_t device, const rdma::Piece& to, const uint8_
   constexpr size_t kLoggedBytesMax = 1 << 20;
   uint32_t& known = rdma::RdmaPort::of(link::port()).blanks_known;
   Blank& blank = blanks_[device];
-  if (!bytes && known >> device & 1 && to.key == blank.key && to.bytes <= blank.bytes &&
-      to.address - blank.address <= blank.bytes - to.bytes)
-    return;
+  if (!bytes && known >> device & 1 && blank.holds(to)) return;
   const Registration* memory = Registration::covering(device, to);
   if (!memory) return;
   AddressSpace* space = memory->context.space;

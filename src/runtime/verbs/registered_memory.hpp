@@ -62,6 +62,10 @@ class RegisteredMemory {
   struct Blank {
     uint64_t address, bytes;
     uint32_t key;
+
+    bool holds(const rdma::Piece& piece) const {
+      return piece.key == key && piece.bytes <= bytes && piece.address - address <= bytes - piece.bytes;
+    }
   };
 
   void empty_log();
