@@ -54,3 +54,44 @@ which moved the digests of Linux's hosts once, and no table.
 | Never giving freed pages back | 0.96 to 0.97, and 0.45 MB more a host. Left out. |
 | The kernel's RAM as private memory, which a fork cannot share | 0.94 |
 | That in huge pages | 1.08 to 1.11: clearing them was dear, and the stack gained 5% |
+
+## Building a module once
+
+HomaModule was built at every launch, in 9 s, because the Makefiles of its `test` and `util` folders name include paths outside it. Its build never enters those.
+An inner Makefile now counts only if another names its folder, or the last build went there.
+
+## What each change gains
+
+Core-seconds for 3 ms of the reference's traffic (2 ms of Homa) on 128 hosts and one core, with the start. Each is the sum of four runs, side by side with the other variants and once on each core.
+Single runs of one variant differed by up to 1.5 times, and once by 2.2. All gave the same tables.
+
+| | DCTCP | DCTCP, a second sitting | MB a host | Homa | MB a host |
+|---|---|---|---|---|---|
+| Model 12 as it was | 47.1 | 41.6 | 6.4 | 45.2 | 14.1 |
+| The layout, MPTCP's table and the checksums | 45.0 | | 6.0 | 42.8 | 14.0 |
+| Those, and dozing | 44.4 | | 6.2 | 36.6 | 13.9 |
+| Those, and noted payloads, without dozing | | 35.0 | | | |
+| **All** | **42.4** | **33.7** | **5.2** | **28.9** | **8.9** |
+| All, with 16 hosts to a process and no checks | | 27.8 | | | |
+
+I had expected 20% of dozing. The activations that it removes were the cheap ones, and a held packet is copied through cold memory once more.
+In a profile, the two checksums of Homa's packets fell from 12.7% to 3.4%. They use additions with carry, a word a cycle; vectors were not tried.
+
+Against the release of model 10, on 256 hosts and two cores, side by side and then with the cores swapped:
+
+| | Release, core-s | Now | Release, MB a host | Now |
+|---|---|---|---|---|
+| DCTCP, 10 ms | 76.6, 59.8 | 56.7, 57.8 | 7.2 | 6.3 |
+| Homa, 10 ms | 69.9, 69.0 | 50.7, 54.3 | 24.7 | 15.1 |
+| A closed-loop service at low load, 128 hosts on one core | 10.7, 9.5 | 9.2, 8.8 | 4.1 | 3.7 |
+
+So the aim of twice the speed is missed. With four cores, on a machine that was overloaded, the service took 13.5 and 14.4 s of wall time against 9.3 and 10.9: half of its CPU time is the engine's spinning.
+Homa's whole 100 ms took 26.7 MB a host on 128 hosts, which would be 109 GB on 4,096. Two thirds of that is the program's own region for messages.
+
+## What is left
+
+- **Sharing processes** would gain 1.2 times more, before the cost of checks. They were not built. The cheapest design seems to be 32-bit addresses from the GS base, which adds no instruction.
+  But the kernel would need 4 GiB to itself with all that it is passed, computed jumps would need masks, and a module's wild pointer would often no longer fault.
+- A boot takes 12 to 18 ms, two thirds of it in the real kernel's page faults and their undoing. Seven idle `fq_codel` tables are 448 kB, and the relocated constants 236 kB.
+  The self-test of BLAKE2s and the table that scatters ports draw random numbers, so I left them.
+- Each host still has its own copy of a module's code, which is cold at every activation.
