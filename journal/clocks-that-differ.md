@@ -1,4 +1,4 @@
-# Clocks that differ
+# Hosts that differ: clocks and drawn delays
 
 All hosts had one clock. A protocol that compares one-way delays, or estimates an offset, was never put to the test. Clocks live inside a host, so no lookahead, horizon or causal promise changes.
 
@@ -10,4 +10,9 @@ unrelated origins, and a program that compares them across hosts should not be l
 - **Flows are refused** on such a host. f92a4793 converted `start_ns`, `done_ns` and `delay_ns`. Since then hosts resolve their own waits, and players report goodput in bins that must fall on the table's. Both are checked to the nanosecond,
   and a drifting clock cannot keep either without a rule for rounding in every player.
 
-f92a4793 also has drawn costs and delays, pauses and crashes, which are not in the tree.
+## Drawn delays and costs
+
+A distribution is its least value, which takes the place of the fixed one everywhere, and a table of percentiles above that. Tables need no floating point, which the runtime lacks, and are what people measure.
+The NIC's queue and the automatic buffers allow for the 99th percentile. By reasoning alone: the least would starve TCP's small queues, and the greatest would let one rare stall put a whole window there.
+
+f92a4793 also draws `call_cost`, and has pauses and crashes. They are not in the tree.

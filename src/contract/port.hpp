@@ -22,6 +22,7 @@
 #include "contract/footprint.hpp"
 #include "contract/goodput.hpp"
 #include "contract/net_settings.hpp"
+#include "contract/spread.hpp"
 #include "contract/tcp_sample.hpp"
 
 namespace slowlight::contract {
@@ -163,6 +164,7 @@ struct HostConfig {
   uint32_t huge_pages = 0;  // of kGuestHugePageBytes
   bool has_ipv6 = false;
   HostClock clock;
+  Spreads spreads;
 
   bool has_route(uint32_t from, uint32_t to) const { return from == to || (reaches[from] >> to & 1) != 0; }
   bool has(NicId nic) const { return host_of(nic) < host_count && index_of(nic) < nics; }

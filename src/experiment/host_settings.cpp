@@ -6,6 +6,7 @@
 
 #include "contract/ipv6.hpp"
 #include "contract/kernel_config.hpp"
+#include "experiment/host_times.hpp"
 #include "experiment/units.hpp"
 
 namespace slowlight {
@@ -15,12 +16,6 @@ constexpr uint64_t kHostBufferBytesMax = 256 << 20;
 constexpr uint64_t kWindowBytesMax = 1 << 30;  // that TCP can offer
 constexpr uint32_t kUsualPollBackoff = 128;
 constexpr uint32_t kHugePagesMax = 1024;  // they lie in the 3 GiB that hold a host's state
-
-Duration read_cost(const Setting& setting, std::string_view fallback) {
-  const Duration cost = setting.or_default(fallback).duration();
-  if (cost > 1s) setting.fail("is {}, but must be at most 1s.\nCheck its unit.", setting.text());
-  return cost;
-}
 
 // A fraction would move the instants at which a guest's clock ticks.
 Duration read_uptime(const Setting& setting) {
@@ -38,10 +33,12 @@ uint32_t read_poll_backoff(const Setting& setting) {
 
 // Reads costs whose defaults depend on host.cpu. bench/counted_cpu.py measures those of a counted one.
 struct CostReader {
-  Duration read(const Setting& setting, Duration if_free, Duration if_counted) const {
+  Duration read(const Setting& setting, Duration if_free, Duration if_counted,
+                contract::Spread* spread = nullptr) const {
     const Duration usual = is_counted ? if_counted : if_free;
     const std::string fallback = cpus_differ ? "auto" : usual == 0ns ? "0ns" : format_duration(usual);
-    return setting.or_default(fallback).text() == "auto" ? usual : read_cost(setting, fallback);
+    if (!setting.is_map() && setting.or_default(fallback).text() == "auto") return usual;
+    return spread != nullptr ? read_drawn_time(setting, *spread) : read_host_time(setting);
   }
 
   bool is_counted;
@@ -92,8 +89,9 @@ contract::TcpSettings read_tcp_settings(const Layers& section, const Topology& t
 }
 
 void read_model_settings(const Layers& section, const Topology& topology, const LinkDemand& demand,
-                         CostReader costs, contract::NetSettings& net) {
-  net.packet_cost = costs.read(section["packet_cost"], 0ns, 1500ns);
+                         CostReader costs, HostSettings& settings) {
+  contract::NetSettings& net = settings.net;
+  net.packet_cost = costs.read(section["packet_cost"], 0ns, 1500ns, &settings.spreads.packet_cost);
   net.byte_cost = costs.read(section["byte_cost"], 0ns, Duration{65});
   if (net.byte_cost > 1us)
     section["byte_cost"].fail("is {}, but must be at most 1us.\nCheck its unit.",
@@ -157,10 +155,13 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
 
   contract::NetSettings& net = settings.net;
   const Duration bus_delay = settings.rdma ? settings.rdma->pcie_delay : 0ns;
-  net.tx_delay = read_cost(section["tx_delay"], "0ns") + bus_delay;
-  net.rx_delay = read_cost(section["rx_delay"], "0ns") + bus_delay;
+  net.tx_delay =
+      read_drawn_time(section["tx_delay"].or_default("0ns"), settings.spreads.tx_delay) + bus_delay;
+  net.rx_delay =
+      read_drawn_time(section["rx_delay"].or_default("0ns"), settings.spreads.rx_delay) + bus_delay;
   net.internal_rate = topology.internal_rate();
-  demand.round_trip += 2 * (net.tx_delay + net.rx_delay);
+  demand.round_trip +=
+      2 * (net.tx_delay + settings.spreads.tx_delay.p99() + net.rx_delay + settings.spreads.rx_delay.p99());
   if (uses_linux(section)) {
     if (settings.uptime < contract::KernelConfig::kBootTime)
       section["uptime"].fail("is {}, but Linux needs 1s to boot.\nRaise it.", section["uptime"].text());
@@ -176,7 +177,7 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
       settings.kernel->recipe.config.try_emplace("CONFIG_INET_TABLE_PERTURB_ORDER", "8");
     }
   } else {
-    read_model_settings(section, topology, demand, costs, net);
+    read_model_settings(section, topology, demand, costs, settings);
   }
   const Duration boot_time = settings.kernel ? contract::KernelConfig::kBootTime : 0s;
   settings.clock = read_clock_range(section, settings.uptime - boot_time);
@@ -341,7 +342,7 @@ Duration receive_lag(const HostSettings& settings) {
   Duration longest{};
   for_each_kernel(settings,
                   [&](const LinuxSettings& kernel) { longest = std::max(longest, kernel.interrupt_delay); });
-  return settings.net.rx_delay + longest;
+  return settings.net.rx_delay + settings.spreads.rx_delay.most() + longest;
 }
 
 void forget_kernels_places(HostSettings& settings) {

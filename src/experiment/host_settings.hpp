@@ -26,6 +26,7 @@ struct HostSettings {
   contract::NicOwner nic_owner = contract::NicOwner::kStack;
   bool has_ipv6 = false;  // the same for all hosts
   ClockRange clock;
+  contract::Spreads spreads;  // above the costs and delays of `net`, which are the least
   contract::CpuSettings cpu;
   contract::NetSettings net;            // its two delays include an RDMA NIC's bus
   std::optional<LinuxSettings> kernel;  // if the stack is Linux's
@@ -39,7 +40,7 @@ struct HostSettings {
 
   void serialize(auto& archive) {
     archive(uptime, call_cost, poll_backoff, watchdog, per_process, first_seq, cpu, net, kernel, rdma, others,
-            hosts, huge_pages, nic_owner, has_ipv6, clock);
+            hosts, huge_pages, nic_owner, has_ipv6, clock, spreads);
   }
 };
 

@@ -188,17 +188,24 @@ void DatagramEndpoint::report_stamp(Report stamp, uint32_t kind_of_stamp, bool h
 }
 
 [[gnu::noinline]] bool DatagramEndpoint::enqueue_copy(const Inbound& packet, Datagram marks, bool whole) {
-  uint8_t* copy = ip_.copy(packet.packet, packet.bytes);
+  marks.bytes = packet.bytes;
+  marks.is_late = ip_.drawn_delay != Duration{};
+  auto* copy = static_cast<uint8_t*>(ip_.arena().allocate(marks.held_bytes()));
+  std::memcpy(copy, packet.packet, packet.bytes);
+  if (marks.is_late) std::memcpy(copy + packet.bytes, &ip_.drawn_delay, sizeof(Duration));
   if (whole) finish_checksums(copy, packet.bytes);
   if (!whole && kind == Kind::kRaw) finish_transport_checksum(copy, packet.bytes);
   marks.packet = copy;
   marks.time = ip_.now();
   marks.drops_before = drops;
-  marks.bytes = packet.bytes;
   marks.loopback = packet.origin == Inbound::Origin::kLoopback;
   if (admit(marks)) return true;
-  ip_.arena().free(copy, packet.bytes);
+  free_copy(marks);
   return false;
+}
+
+[[gnu::noinline]] void DatagramEndpoint::free_copy(const Datagram& datagram) {
+  ip_.arena().free(const_cast<uint8_t*>(datagram.packet), datagram.held_bytes());
 }
 
 [[gnu::hot]] void DatagramEndpoint::keep_borrowed() {

@@ -11,6 +11,12 @@ class Datagrams;
 
 struct Datagram {
   const IpHeader& ip() const { return header_at<IpHeader>(packet); }
+  uint32_t held_bytes() const { return bytes + is_late * sizeof(Duration); }
+  Duration drawn_delay() const {  // see Ip
+    Duration delay{};
+    if (is_late) std::memcpy(&delay, packet + bytes, sizeof delay);
+    return delay;
+  }
 
   const uint8_t* packet;
   const uint8_t* tail;    // as in Inbound, while it is borrowed
@@ -21,6 +27,7 @@ struct Datagram {
   bool loopback : 1;
   bool outgoing : 1;  // a packet socket's copy of something sent
   bool arp : 1;       // a packet socket's answer to ARP; not an IP packet
+  bool is_late : 1;   // its drawn_delay() follows its bytes
 };
 
 // An entry of the error queue: an ICMP error, a local one, or a transmit timestamp. See sock_extended_err.
@@ -158,7 +165,7 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
     if (datagram.borrowed) [[likely]] {
       --borrowed_;
     } else {
-      ip_.arena().free(const_cast<uint8_t*>(datagram.packet), datagram.bytes);
+      free_copy(datagram);
     }
     queue_.pop_front();
   }
@@ -209,6 +216,7 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
 
   int route_by_interface(Dispatch& dispatch) const;
   bool admit(const Datagram& datagram);
+  void free_copy(const Datagram& datagram);
   int bind_anywhere();
   void set_local_ip(uint32_t ip);
   void send_with_extras(const Draft& draft, const Dispatch& dispatch);

@@ -12,8 +12,9 @@ namespace slowlight::netstack {
 class DelayLine {
  public:
   struct Item {
-    Arrival arrival;  // its time is when it entered
-    uint8_t* packet;  // from the arena, `arrival.bytes` long
+    Arrival arrival;   // its time is when it entered
+    uint8_t* packet;   // from the arena, `arrival.bytes` long
+    Duration drawn{};  // beyond the line's delay; it must not let the item overtake another
   };
   using Handler = void (*)(void* receiver, const Item& item);
 
@@ -32,7 +33,7 @@ class DelayLine {
   }
 
  private:
-  void arm() { context_.timers.arm(timer_, items_.front().arrival.time + delay_); }
+  void arm() { context_.timers.arm(timer_, items_.front().arrival.time + delay_ + items_.front().drawn); }
 
   void pass_on(VirtualTime) {
     const Item item = items_.pop_front();

@@ -311,6 +311,9 @@ class Ip final : private nic::Outlet {
   DelayLine& loopback_;
   Random random_;
   Vector<DelayLine*> inside_;  // by the sending NIC, and null until used
+
+ public:
+  Duration drawn_delay{};  // of the packet that is being received: its rx_delay beyond the least
 };
 
 }  // namespace slowlight::netstack

@@ -4,11 +4,18 @@ namespace slowlight::netstack {
 
 using Origin = Inbound::Origin;
 
+namespace {
+
+bool has_rx_delay(const HostConfig& config) {
+  return config.net.rx_delay + config.spreads.rx_delay.most() != Duration{};
+}
+
+}  // namespace
+
 Stack::Stack(nic::Nic& nic)
     : port_(nic.context().port),
-      diverts_arrivals_(port_.config.net.rx_delay != Duration{} ||
-                        port_.config.nic_owner != NicOwner::kStack),
-      costs_time_(port_.config.net.cost_of(1, 1) != Duration{}),
+      diverts_arrivals_(has_rx_delay(port_.config) || port_.config.nic_owner != NicOwner::kStack),
+      costs_time_(port_.config.net.cost_of(1, 1) != Duration{} || port_.config.spreads.packet_cost.varies()),
       datagrams_(ip_, nic.context().arena),
       ip_(nic, loopback_),
       tcp_(ip_),
@@ -17,10 +24,12 @@ Stack::Stack(nic::Nic& nic)
       reassembly_(ip_) {}
 
 [[gnu::noinline]] void Stack::divert(const Arrival& arrival) {
-  if (port_.config.net.rx_delay == Duration{})
+  if (!has_rx_delay(port_.config))
     return give_to_driver({port_.bytes_of(arrival), arrival.bytes, Origin::kStaging, port_.tail_of(arrival)},
                           arrival);
-  receive_delay_.push({arrival, ip_.copy(port_.bytes_of(arrival), arrival.bytes, port_.tail_of(arrival))});
+  nic::Draws* draws = ip_.nic().draws();
+  receive_delay_.push({arrival, ip_.copy(port_.bytes_of(arrival), arrival.bytes, port_.tail_of(arrival)),
+                       draws ? draws->rx_delay(arrival.time) : Duration{}});
 }
 
 [[gnu::noinline]] void Stack::give_to_driver(Inbound packet, const Arrival& arrival) {
@@ -37,7 +46,9 @@ void Stack::take_delayed(void* stack, const DelayLine::Item& item) {
   if (kOrigin == Origin::kLoopback) self.looped_back_.add(item.arrival.bytes);
   if (kOrigin == Origin::kLink && self.port_.config.nic_owner != NicOwner::kStack)
     return self.give_to_driver({item.packet, item.arrival.bytes, kOrigin}, item.arrival);
+  self.ip_.drawn_delay = item.drawn;
   self.receive({item.packet, item.arrival.bytes, kOrigin}, item.arrival);
+  self.ip_.drawn_delay = {};
 }
 
 [[gnu::hot]] void Stack::receive(Inbound packet, const Arrival& arrival) {

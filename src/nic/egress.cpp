@@ -35,8 +35,8 @@ Egress::Egress(Nic& nic, uint32_t number, Outlet* outlet)
       held_(context_.arena) {
   const HostConfig& config = context_.port.config;
   set_rate(outlet ? config.net.internal_rate : config.link_rates[number]);
-  tx_delay_ = outlet ? Duration{} : config.net.tx_delay;
-  pipeline_bytes_ = bytes_during(tx_delay_, rate_);
+  tx_delay_max_ = outlet ? Duration{} : config.net.tx_delay + config.spreads.tx_delay.most();
+  pipeline_bytes_ = outlet ? 0 : bytes_during(config.net.tx_delay + config.spreads.tx_delay.p99(), rate_);
   queue_bytes_max_ = config.net.nic_queue_bytes + 2 * pipeline_bytes_;
   turn_bytes_ = wire_bytes(config.mtu);
   short_bytes_max_ = std::min(config.mtu + pipeline_bytes_, queue_bytes_max_ / 2);
@@ -76,7 +76,7 @@ void Egress::set_rate(Rate rate) {
 
 [[gnu::hot]] void Egress::send(const Outbound& packet, VirtualTime not_before) {
   const VirtualTime now = context_.now();
-  const bool delayed = tx_delay_ != Duration{} || not_before > now;
+  const bool delayed = tx_delay_max_ != Duration{} || not_before > now;
   if (!delayed && now >= free_at_ && (occupied_ | paused_) == 0) return start(packet);
   if (packet.sender) packet.sender->unsent_bytes += packet.bytes;
   if (delayed) [[unlikely]]
@@ -163,7 +163,11 @@ bool Egress::is_later(const Held& first, const Held& second) {
 }
 
 [[gnu::noinline]] void Egress::hold(const Outbound& packet, VirtualTime not_before) {
-  const VirtualTime ready = context_.now() + tx_delay_;
+  VirtualTime ready = context_.now();
+  if (tx_delay_max_ != Duration{}) {
+    ready += context_.port.config.net.tx_delay;
+    if (Draws* draws = nic_.draws()) ready += draws->tx_delay(ready, last_ready_);
+  }
   const bool counted = not_before <= ready;
   if (counted) count(packet);
   held_.push_back({std::max(ready, not_before), holds_++, packet, counted});

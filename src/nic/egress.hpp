@@ -128,7 +128,7 @@ class Egress {
     return kNever;
   }
 
-  // What the link carries during tx_delay. A sender needs this much more outstanding to keep it busy.
+  // What the link carries in most tx_delays. A sender needs this much more outstanding to keep it busy.
   uint32_t pipeline_bytes() const { return pipeline_bytes_; }
 
   // Packets count when they start to leave.
@@ -199,7 +199,7 @@ class Egress {
   const uint8_t number_;
   uint32_t queue_bytes_max_;
   uint64_t ps_per_byte_;  // zero if the rate makes that a fraction
-  Duration tx_delay_;
+  Duration tx_delay_max_;
   Nic& nic_;
   Outlet* const outlet_;
   const HostContext context_;
@@ -217,6 +217,7 @@ class Egress {
   uint32_t pipeline_bytes_;
   Rate rate_;
   Timer start_timer_ = Timer::calling<&Egress::start_on_time>(this);
+  VirtualTime last_ready_;  // the end of the last packet's drawn tx_delay
 };
 
 }  // namespace slowlight::nic

@@ -12,7 +12,9 @@ Nic::Nic(contract::NicPort& cable, const HostContext& context, HostHooks hooks)
       is_slowed_(context.port.config.has_slowed_nics),
       first_(*this, 0),
       further_(context.arena),
-      hooks_(hooks) {}
+      hooks_(hooks),
+      draws_(context.port.config.spreads.vary() ? context.arena.create<Draws>(context.port.config)
+                                                : nullptr) {}
 
 [[gnu::hot]] void Nic::begin_activation() {
   pool_.begin_activation();

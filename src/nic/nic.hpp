@@ -13,6 +13,7 @@
 #include "base/prefetch.hpp"
 #include "freestanding/ring.hpp"
 #include "nic/activity.hpp"
+#include "nic/draws.hpp"
 #include "nic/egress.hpp"
 #include "nic/goodput.hpp"
 
@@ -47,6 +48,7 @@ class Nic {
   const HostContext& context() const { return context_; }
   std::span<const Arrival> arrivals() const { return {cable_.arrivals, arrivals_end_}; }  // this activation's
   TransmitPool& pool() { return pool_; }
+  Draws* draws() const { return draws_; }  // null if all the host's costs and delays are fixed
 
   void claim_buffer(bool large) {
     if (!pool_.claim(large)) [[unlikely]]
@@ -166,6 +168,7 @@ class Nic {
   Ring<AwaitedStamp> awaited_stamps_;
   uint64_t last_ticket_ = 0;
   HostHooks hooks_;
+  Draws* const draws_;
 };
 
 }  // namespace slowlight::nic

@@ -67,7 +67,7 @@ GoodputTable::GoodputTable(const OutputContext& context)
     for (const LinkId link : context.topology.links_of(node_of(host)))
       lag_ = std::max(lag_, context.topology.link(link).rate.serialization(context.topology.mtu()));
   }
-  lag_ += context.experiment.host.net.rx_delay;
+  lag_ += context.experiment.host.net.rx_delay + context.experiment.host.spreads.rx_delay.most();
 }
 
 void GoodputTable::add_epoch(const CommittedEpoch& epoch) {

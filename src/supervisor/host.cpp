@@ -98,7 +98,8 @@ void Host::configure() {
                               .pcie_delay = settings.rdma ? settings.rdma->pcie_delay : 0ns,
                               .huge_pages = settings.huge_pages,
                               .has_ipv6 = settings.has_ipv6,
-                              .clock = clock_of(experiment, id_)};
+                              .clock = clock_of(experiment, id_),
+                              .spreads = settings.spreads};
   for (uint32_t index = 0; index < config.nics; ++index) {
     config.link_rates[index] = context_.topology.uplink(nic_of(id_, index)).rate;
     config.reaches[index] = context_.topology.indices_reached(nic_of(id_, index));

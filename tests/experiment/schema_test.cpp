@@ -24,7 +24,7 @@ switch:
   pfc: {priorities: 3}
   overrides: [{switches: core0, ecn: [{min: 1kB, priorities: 3}]}]
   tor: {by_rate: {100Gbps: {telemetry: true}}}
-host: {ipv6: true, clock_offset: -5us..5us, clock_drift: 20ppm}
+host: {ipv6: true, clock_offset: -5us..5us, clock_drift: 20ppm, rx_delay: {min: 1us, max: 2us}}
 programs: [{run: /bin/true}]
 traffic:
   sizes: {cdf: hadoop}

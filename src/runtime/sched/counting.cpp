@@ -156,7 +156,8 @@ Duration cost_of(Price price) {
   constexpr size_t kOffloadBytes = 64 << 10;  // a real card cuts and joins these, so its host has one packet
   const auto offloaded = [](size_t bytes) { return (bytes + kOffloadBytes - 1) / kOffloadBytes; };
   if (this_host().is_counted && to != 0) count = offloaded(to) - offloaded(from);
-  const Duration cost = this_host().port->config.net.cost_of(count, static_cast<int64_t>(to - from));
+  Duration cost = this_host().port->config.net.cost_of(count, static_cast<int64_t>(to - from));
+  if (nic::Draws* draws = this_host().devices[0].nic.draws()) cost += draws->packets_cost(count);
   if (cost == Duration{}) return;
   this_thread().pays_for_packets = true;
   spend(cost);

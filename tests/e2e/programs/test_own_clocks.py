@@ -1,10 +1,11 @@
-"""Hosts' own clocks, against arithmetic."""
+"""Hosts' own clocks, and their drawn delays and costs, against arithmetic."""
 import os
 import random
+from statistics import mean
 
 import pytest
 
-from harness import TEST_GUESTS, experiment, fat_tree, flow_experiment, program, slowlight
+from harness import GUESTS, TEST_GUESTS, experiment, fat_tree, flow_experiment, program, slowlight
 from linux_hosts import python
 from report_data import data_of_report
 from stock import run_everywhere
@@ -100,3 +101,44 @@ def test_drawn_clocks_show_in_one_way_delays_on_any_placement(lab, seed):
     ({"clock_offset": "-1000s", "stack": "linux"}, "Raise host.uptime by 1s")])
 def test_clocks_that_cannot_work_are_refused(lab, host, words):
     assert words in lab.run(flow_experiment(host=host), status=2).process.stderr
+
+
+@pytest.mark.parametrize("stack", STACKS)
+@pytest.mark.parametrize("key", ["tx_delay", "rx_delay"])
+def test_a_delay_is_drawn_for_each_packet_and_none_overtakes(lab, stack, key):
+    def rows(delay, gap_ns):
+        return numbers(lab.run(to_sink("source", 1000, gap_ns, host={"stack": stack, key: delay})), 1)
+
+    fixed, drawn = rows("1us", 50_000), rows("1us..5us", 50_000)
+    added = [row[2] - base[2] for row, base in zip(drawn, fixed, strict=True)]
+    assert 0 <= min(added) < 40 and 3960 < max(added) <= 4000 and mean(added) == pytest.approx(2000, abs=120)
+    if key == "rx_delay":
+        assert [row[4] for row in drawn] == [row[4] for row in fixed]  # the NIC's own stamps
+    assert [row[0] for row in rows("0..20us", 0)] == list(range(1000))
+
+
+@pytest.mark.parametrize("cpu", ["free", "counted"])
+def test_a_cost_is_drawn_for_each_send(lab, cpu):
+    fixed, drawn = (numbers(lab.run(to_sink("source", 1000, 20_000,
+                                            host={"cpu": cpu, "packet_cost": cost})), 0)
+                    for cost in ("100ns", {"min": "100ns", "p90": "100ns", "max": "10100ns"}))
+    added = [row[0] - base[0] for row, base in zip(drawn, fixed, strict=True) if row != base]
+    assert 70 < len(added) < 130 and 0 < min(added) and max(added) <= 10_000
+    assert mean(added) == pytest.approx(5000, abs=900)
+
+
+@pytest.mark.parametrize("player, host", [("transport", {"packet_cost": "0..100ns", "rdma": {}}),
+                                          ("tcp", {"overrides": [{"hosts": "0-3", "stack": "linux"}]})])
+def test_a_load_with_drawn_delays_completes_alike_on_any_placement(lab, player, host):
+    delays = {"tx_delay": "0..2us", "rx_delay": {"min": "0us", "p99": "1us", "max": "40us"}}
+    settings = flow_experiment("300us", topology=fat_tree(), host={**host, **delays}, stop="1s",
+                               measure={"goodput": "all", "interval": "10us"})
+    settings["programs"][0]["run"][0] = str(GUESTS / player)
+    settings["traffic"]["sizes"] = "100kB"
+    output = run_everywhere(lab, settings)
+    flows = output.table("flows.csv")
+    assert len(flows) > 50 and all(flow["fct_ns"] for flow in flows)
+    assert sum(int(row["bytes"]) for row in output.table("goodput.csv")) >= 100_000 * len(flows)
+    assert lab.run(settings, env={**os.environ, "SLOWLIGHT_TEST_WITHOUT": "dozing skipping"}).digest == (
+        output.digest)
+    slowlight("verify", output.path)

@@ -221,9 +221,11 @@ void Card::receive(const Arrival& arrival) {
   if (tail) memcpy(to + Arrival::kHeadBytes, tail, arrival.bytes - Arrival::kHeadBytes);
   const auto& ip = header_at<IpHeader>(to);
   header_at<EthernetHeader>(to - sizeof(EthernetHeader)) = frame_header(ip, false);
-  fates.add(arrival, to);
+  nic::Draws* draws = nic_.draws();
+  const VirtualTime ready = arrival.time + rx_delay_ + (draws ? draws->rx_delay(arrival.time) : Duration{});
+  fates.add(arrival, to, ready);
   finish_checksums(to, arrival.bytes);
-  interrupt_for(arrival.time + rx_delay_);
+  interrupt_for(ready);
 }
 
 void Card::begin_activation() {
@@ -250,7 +252,7 @@ void Card::offer_to_doze() {
 
 void Card::before_run() {
   unsigned& received = library_.kernel().received;
-  for (const Arrival* next; (next = fates.arrival(received)) && next->time + rx_delay_ <= now();) ++received;
+  while (fates.ready_time(received) <= now()) ++received;
 }
 
 void Card::after_run() {
@@ -284,7 +286,7 @@ void Card::interrupt(VirtualTime) {
   }
   library_kernel& kernel = library_.kernel();
   before_run();
-  if (const Arrival* next = fates.arrival(kernel.received)) interrupt_for(next->time + rx_delay_);
+  if (const VirtualTime next = fates.ready_time(kernel.received); next != kNever) interrupt_for(next);
   kernel.nic_interrupt = 1;
   library_.run();
 }

@@ -22,10 +22,12 @@ DropReason drop_for(library_fate fate) {
 
 }  // namespace
 
-void Fates::add(const Arrival& arrival, const uint8_t* bytes) {
-  fresh_.push_back(
-      arena(),
-      {.arrival = arrival, .payload = {arrival, bytes, arrival.bytes}, .number = added_, .next = added_});
+void Fates::add(const Arrival& arrival, const uint8_t* bytes, VirtualTime ready) {
+  fresh_.push_back(arena(), {.arrival = arrival,
+                             .ready = ready,
+                             .payload = {arrival, bytes, arrival.bytes},
+                             .number = added_,
+                             .next = added_});
   if (const auto& ip = header_at<IpHeader>(bytes); ip.is_fragment())
     fresh_.back().fragment_offset = ip.fragment_offset();
   nic_.goodput().hold(arrival.time);
@@ -43,9 +45,9 @@ Fates::Packet* Fates::find(uint64_t number) {
   return place < held_.size() && held_[place].number == number ? &held_[place] : nullptr;
 }
 
-const Arrival* Fates::arrival(uint32_t packet) {
+VirtualTime Fates::ready_time(uint32_t packet) {
   const uint32_t place = packet - static_cast<uint32_t>(added_ - fresh_.size());
-  return place < fresh_.size() ? &fresh_[place].arrival : nullptr;
+  return place < fresh_.size() ? fresh_[place].ready : kNever;
 }
 
 void Fates::for_each_in_circle(Packet& first, const auto& visit) {

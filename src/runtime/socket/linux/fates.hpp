@@ -17,7 +17,8 @@ class Fates {
  public:
   explicit Fates(nic::Nic& nic) : streams(nic.goodput()), nic_(nic) {}
 
-  void add(const Arrival& arrival, const uint8_t* bytes);
+  // The kernel may see it from `ready` on.
+  void add(const Arrival& arrival, const uint8_t* bytes, VirtualTime ready);
 
   // As those of library_host.
   void judge(uint32_t packet, library_fate fate, uint32_t other);
@@ -27,8 +28,8 @@ class Fates {
   // After a run of the kernel, with library_kernel::judged.
   void settle(uint32_t judged);
 
-  // Null unless so many have been added.
-  const Arrival* arrival(uint32_t packet);
+  // kNever unless so many have been added.
+  VirtualTime ready_time(uint32_t packet);
 
   size_t unjudged() const { return fresh_.size(); }
 
@@ -37,6 +38,7 @@ class Fates {
  private:
   struct Packet {
     Arrival arrival;
+    VirtualTime ready;
     nic::Payload payload;
     uint64_t number;
     uint64_t next;               // in its circle
