@@ -72,3 +72,5 @@ A packet through the whole law is some hundreds of instructions, where the proto
 
 Among experts the cost is cache misses: a pair and its connection still lie in 13 lines. NSCC still writes, parses and hashes a frame for each packet.
 A short flow is half its host, of which finding verbs objects is 6%. Polling spends 15% in the proofs of its loops, which did not change.
+
+[The next page](idle-laws.md) takes these up.
