@@ -34,7 +34,18 @@ and the threads run through the usual scheduler. So code runs twice, but nothing
 
 ## Results
 
-RESULTS
+Wall seconds of `bench/programs.py` on four cores of a crowded Zen 5 machine, with the launch. Ranges are of three alternating runs, and the rest are single ones. The release is abcc1e7c,
+which is wrong for the last three. Each digest is that of the build before.
+
+| Case | Release | Before | After |
+|---|---|---|---|
+| Go, 16 servers and 16 clients | 15.4 (14.8–15.8) | 10.2, 11.5 | 3.64 (3.28–4.40) |
+| A token goes round four threads | 0.97 (0.87–1.10) | 49.4 | 1.40 (1.26–1.46) |
+| A pipeline of rings, 256 bytes a message | 0.23 | 1.71 | 0.67 |
+| Two threads sort | 0.45 | 15.3 | 2.56 |
+
+Go gains by the notes alone, and the others by looking ahead. In CPU time Go gains 2.4 times over the release, and the token takes 1.7 times the release's. Every instruction of a thread that works is run twice, once with notes,
+so such threads stay at three to six times the release's time. Each handover of the token also takes five switches of all registers for the trials, and five for the real run.
 
 ## What failed
 

@@ -28,11 +28,19 @@ Four clients send 10,000 requests a second each, to four memcached servers, on o
 
 | Build | Spinning | Blocking |
 |---|---|---|
-| Curves, with the old table of steps | 4,000 | 30 |
+| Curves, with the old table of steps | 3,800 | 30 |
 | A table of steps that hosts no longer fill with copies | 460 | |
 | Kept rounds | 55 | |
 
-RESULTS
+Whole runs of `bench/programs.py` on four cores, with the launch. The first is one run, and the others the medians of three. Spinning has one digest.
+
+| Case | Wall s | CPU s |
+|---|---|---|
+| Spinning, before | 18.2 | 55.1 |
+| Spinning | 2.73 (2.58–2.80) | 6.49 (6.17–7.14) |
+| Blocking | 2.43 (2.24–2.45) | 4.79 (4.01–5.04) |
+
+So spinning costs 1.4 times what blocking does, where it cost 11.5 times in this case. The figure of 75 was of another set-up, and was not measured again.
 
 ## What failed
 
