@@ -126,6 +126,7 @@ bool PollSkipper::recalls(Thread& thread) {
 }
 
 void PollSkipper::keep(const Thread& thread) {
+  awaited_ = {};
   KnownRound* round = known_.add(thread, slopes_);
   if (!round) return;
   round->start = start_.time;

@@ -383,6 +383,7 @@ void AddressSpace::clear() {
   unmap_real(link::own_addresses.offset, layout::top());
   if (link::port().solitary) unmap_real(layout::runtime_top(), layout::kTop);
   forget(0, layout::kTop);
+  executor_.forget_proofs();
   link::clear_lookup();
   translation::state().count = -kSliceInstructions;
   locks_new_mappings = has_shared_view = has_run_shared_code = has_stray_fs_base_ = is_ordered_ = false;
