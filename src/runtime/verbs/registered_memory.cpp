@@ -239,10 +239,9 @@ long Registration::check(const ib_uverbs_reg_mr& request) {
   for (uint64_t place = request.start; place < end;) {
     const Mapping* mapping = current.space->find(place);
     if (!mapping || !(mapping->protection & (writes ? PROT_WRITE : ~0))) return -EFAULT;
-    if (mapping->is_made) current.space->store_made();
     place = std::min(mapping->end, end);
     if (is_beyond_file(*mapping, place - 1)) return -EFAULT;
-    if (place > mapping->shown_end()) current.space->fill_holes(place - 1, place - 1);  // its file has grown
+    if (place > mapping->shown_end() || mapping->is_made) current.space->fill_holes(place - 1, place - 1);
   }
   return 0;
 }
