@@ -29,6 +29,11 @@ The price is that the other extension headers are opaque, and that the model's p
 
 **`multi off`** in `/etc/host.conf` makes glibc stop at a name's first line, and so never find its IPv6 address. It is on with `host.ipv6`, and a look-up then reads the whole of `/etc/hosts`.
 
+## What it costs a run without it
+
+Three milliseconds of load on 64 hosts keep their digests. Against 66127a4c they take 0.94 to 1.07 times the CPU with the bundled transport, and 0.97 to 1.02 with TCP: six pairs each, old and new at once on one
+core of a busy machine. A run on Linux's stack kept its flow times and its peak memory. Its digest moved, by the line of `dmesg` that gave the image's sizes.
+
 ## PLB
 
 Eight hosts in two racks with six uplinks each send 10 MB across at 10 Gb/s, by DCTCP. A flow alone takes 8.3 ms. The last one ends at, in ms:

@@ -217,3 +217,19 @@ def test_an_ipv4_address_is_never_taken_for_an_ipv6_one(lab, stack, ipv6):
 def test_settings_that_cannot_work_are_refused(lab, settings, words):
     output = lab.run(experiment(shell(0, "true"), **{"host": {"ipv6": True}, **settings}), status=2)
     assert words in output.process.stderr
+
+
+@pytest.mark.parametrize("protocol, option", [(132, None), (262, None), (6, "DSTOPTS"), (6, "HOPOPTS")])
+def test_sctp_mptcp_and_tcp_behind_an_extension_header_are_exact_goodput(lab, protocol, option):
+    output = between(lab, "linux", "linux", f"""
+        door = make(socket.SOCK_STREAM, {protocol}, port=9)
+        door.listen()
+        print(len(door.accept()[0].makefile("rb").read()))""", f"""
+        padding = bytes([0, 0, 1, 4, 0, 0, 0, 0])
+        with make(socket.SOCK_STREAM, {protocol}, **{{{option!r}: padding}} if {option!r} else {{}}) as end:
+            end.connect(("h0", 9))
+            for _ in range(50):
+                end.sendall(bytes(20000))
+        time.sleep(0.1)""", host={"linux": {"modules": ["sctp"]}}, measure={"goodput": 0})
+    assert int(output.text(0)) == sum(int(row["bytes"]) for row in output.table("goodput.csv")) == 10**6
+    assert not output.table("drops.csv.zst")
