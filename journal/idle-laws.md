@@ -24,7 +24,7 @@ The model did not change. 260 drawn experiments, with all four transports, loss,
 
 ## What each change gains
 
-Each is CPU time against the row above, with both builds sharing a core, which makes caches colder. The second table's method, with warm caches, gave the third and fourth rows together only 1.0 to 1.04.
+Each is CPU time against the row above, with both builds sharing a core, which makes caches colder. The second table's method, with warm caches, gave the third to fifth rows together only 0.97 to 1.04.
 
 | Change | Narrow step | Experts | `rdma` | Sprayed | Kept |
 |---|---|---|---|---|---|
