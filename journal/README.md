@@ -10,6 +10,8 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Time dilation and lookahead, as used here](dilation-and-lookahead.md)
 - [Many threads on one partition](threads.md)
 - [The training step on 32 cores](the-step-on-32-cores.md)
+- [Bands: few horizons and many tasks](bands.md)
+- [Sparse runs](sparse-runs.md)
 - [Shards: a strict window without a lock](shards.md)
 - [The exchange that ends a window](exchanging-windows.md)
 - [A window's own state, and the exchange's own driver](window-state.md)

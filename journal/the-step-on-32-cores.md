@@ -44,6 +44,8 @@ The pipeline at a tenth of its sizes, up to 3.5 ms, alternating with c4d16ccd be
 
 ## What is left
 
+[Bands](bands.md) have since taken the lock and the tuner out of this case, and ended the convoy.
+
 - The tuner takes a stall for work. On a shared machine it makes 400 to 580 units where 340 would do.
 - A group has 8 of these hosts and a process 16, so two threads may want one process.
 - A core that the hypervisor takes cannot be traded, since moving a thread waits for that core. Nor is the calling thread watched between two windows.

@@ -13,6 +13,9 @@ namespace {
 // Less work than this is done sooner than another thread is woken and has it in its cache.
 constexpr uint32_t kHandOverNs = 40'000;
 
+// The same for a lone worker whose cores are its own: its threads spin, and no exchange lies between steps.
+constexpr uint32_t kQuickHandOverNs = 10'000;
+
 // A task holds the lock for about half of this, so it should last this long for each thread.
 constexpr uint64_t kTaskNsPerThread = 6'000;
 
@@ -22,7 +25,12 @@ constexpr uint32_t kIdlePasses = 4;
 }  // namespace
 
 ThreadAssigner::ThreadAssigner(Partition& partition, ThreadPool& pool)
-    : partition_(partition), pool_(pool), regrouper_(partition), tasks_(pool.size()), desks_(pool.size()) {
+    : partition_(partition),
+      pool_(pool),
+      hand_over_ns_(partition.owns_all() && pool.has_own_cores() ? kQuickHandOverNs : kHandOverNs),
+      regrouper_(partition),
+      tasks_(pool.size()),
+      desks_(pool.size()) {
   adopt_groups();
 }
 
@@ -76,7 +84,7 @@ bool ThreadAssigner::runs_hosts(UnitId unit) const {
 // A guess at the unit's next run. Never 0.
 uint32_t ThreadAssigner::cost_ns(UnitId unit) const {
   const Assignment& assignment = assignments_[unit];
-  if (runs_hosts(unit)) return assignment.usual_ns == 0 ? kHandOverNs : assignment.usual_ns;
+  if (runs_hosts(unit)) return assignment.usual_ns == 0 ? hand_over_ns_ : assignment.usual_ns;
   const size_t packets = partition_.posted[partition_.grouping->units()[unit].groups.front()].packets;
   return switches_cost_ns(0, std::min<size_t>(packets, UINT16_MAX));
 }
@@ -108,7 +116,7 @@ void ThreadAssigner::lay_out_ready() {
 
 // Whether the first unit on a desk is not worth waking its thread for.
 bool ThreadAssigner::is_stray(unsigned home) const {
-  return pool_.is_resting(home) && desks_[home].first.cost_ns < kHandOverNs / 2;
+  return pool_.is_resting(home) && desks_[home].first.cost_ns < hand_over_ns_ / 2;
 }
 
 // For the first unit on a desk. Hosts that are held up far behind come before the thread's own: were they
@@ -122,11 +130,11 @@ ThreadAssigner::Wish ThreadAssigner::wish(unsigned home, unsigned thread) const 
   // A task that is overdue may well take as long again.
   const uint64_t running_ns = desk.free_at == Clock::time_point{} ? 0 : abs(desk.free_at - pool_.now()) / 1ns;
   if (first.rank != kHosts)
-    return {late || running_ns >= kHandOverNs || is_stray(home) ? first.rank : kSpareSwitches, first.due};
+    return {late || running_ns >= hand_over_ns_ || is_stray(home) ? first.rank : kSpareSwitches, first.due};
 
   const VirtualTime lagging = first.due + partition_.horizons->steps().slack() / 2;
   const uint64_t others_ns = running_ns + desk.backlog_ns - first.cost_ns;
-  const bool held_up = others_ns >= kHandOverNs;
+  const bool held_up = others_ns >= hand_over_ns_;
   if (late || (held_up && desks_[thread].load_ns + first.cost_ns <= desk.load_ns)) return {kHosts, lagging};
   // While racks wait, those of the other half of the pods keep the threads busy.
   const bool held_long = held_up && others_ns >= (first.is_racks ? 2 * first.cost_ns : first.cost_ns / 2);
@@ -154,19 +162,20 @@ void ThreadAssigner::wake_threads(unsigned thread) {
   if (backlog_ns_ == 0) return;
   std::optional<unsigned> helper = least_loaded_at_rest();
   if (!helper) return;
-  uint64_t own_ns = pool_.is_late(thread) ? kHandOverNs : tasks_[thread].cost_ns + desks_[thread].backlog_ns;
+  uint64_t own_ns =
+      pool_.is_late(thread) ? hand_over_ns_ : tasks_[thread].cost_ns + desks_[thread].backlog_ns;
   int helpers = 0;
   for (unsigned home = 0; home < desks_.size(); ++home) {
     const Desk& desk = desks_[home];
     if (desk.waiting.empty()) {
       helpers -= pool_.is_coming(home);
-    } else if (is_stray(home) && own_ns + desk.backlog_ns < kHandOverNs) {
+    } else if (is_stray(home) && own_ns + desk.backlog_ns < hand_over_ns_) {
       own_ns += desk.backlog_ns;
     } else {
       pool_.wake(home);
       const Rank rank = home == *helper ? kNone : wish(home, *helper).first;
       helpers +=
-          rank != kNone && (rank != kSpareSwitches || desk.backlog_ns - desk.first.cost_ns >= kHandOverNs);
+          rank != kNone && (rank != kSpareSwitches || desk.backlog_ns - desk.first.cost_ns >= hand_over_ns_);
     }
   }
   for (; helpers > 0 && (helper = least_loaded_at_rest()); --helpers) pool_.wake(*helper);

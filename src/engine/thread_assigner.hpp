@@ -96,6 +96,7 @@ class ThreadAssigner final : private ThreadPool::Job {
 
   Partition& partition_;
   ThreadPool& pool_;
+  const uint32_t hand_over_ns_;
   Regrouper regrouper_;                  // no task starts while it is due
   std::vector<Assignment> assignments_;  // by unit
   std::vector<Task> tasks_;              // by thread

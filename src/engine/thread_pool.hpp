@@ -59,6 +59,7 @@ class ThreadPool {
   void keep_awake(Clock::duration time);
 
   unsigned size() const { return threads_.size(); }
+  bool has_own_cores() const { return cores_.are_own(); }
 
   // Returns when no task is left, or throws what one threw. No thread touches the job afterwards.
   // The caller first does `meanwhile`, if there is one, while the others begin.
