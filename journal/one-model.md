@@ -22,3 +22,15 @@ The last law gives 15.0, 21.8 and 89.5 ms for the three rounds that took 14.7, 2
 `auto`'s seeded runs are as near the best size as before: 1.07, 1.16 and 1.38 at 95%, 99% and worst.
 
 **The first guess of a round's cost** was 36 µs of compute on any separate machines. It now falls in proportion where the median round trip to the coordinator is under 1 ms. A test shows that this changes the cut, but no LAN was timed.
+
+## Against the measured curves
+
+The laws were applied by hand to the mean round on 16 separate machines. That of 16,384 hosts had 20 ms of compute, 9 of waiting for the slowest, and 4 of exchange, and the reference's had 5.8 of compute.
+
+| Dilation | Predicted | Measured | |
+|---|---|---|---|
+| 16,384 hosts on 64 | 1,870 | 1,977 | That is partly luck: the run left out the slower machines, and the model takes all to be alike. |
+| 16,384 hosts on one | 9,400 | 14,254 to 20,250 | **Missed** by a third or more. The measurements are of an earlier release and sitting. |
+| The reference on one | 2,700 | 2,863 to 4,815 | Likewise earlier |
+
+So the aim of 25% is not shown. `plan` samples a lone machine itself where it can, but `bench/plan_accuracy.py` has not been run with this model.
