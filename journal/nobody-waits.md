@@ -48,6 +48,6 @@ The old build is c4d16ccd, with its own guest.
 | A quarter | 5 s | 5.53 | **3.58**; 2.48 from 14 s; an earlier build 1.4 | 1.15 |
 | Pauses for 30 ms in 40 | 5 s | 4.80 | **5.39**; 1.56 from 14 s | 1.15 |
 
-**The target for a lost core is missed.** Four workers cannot do better than 1.2 by shares, or about 1.33 without the slow one. But the larger loss is that a worker loses its core mostly while it waits for a round.
+**The target for a lost core was missed,** and [such a worker now sits out](calm-machines.md). Four workers cannot do better than 1.2 by shares, or about 1.33 without the slow one. But the larger loss is that a worker loses its core mostly while it waits for a round.
 Its compute then looks nearly normal (0.66 s against 0.61 in one epoch), so nothing shifts, and it is never or only late left out. The kernel's count of the time that its threads stood ready,
 and a virtual machine's steal, would show that within one epoch. Sixteen workers need sixteen cores, and were not timed.
