@@ -50,6 +50,10 @@ int main(int count, char** arguments) {
     char* place = mmap(NULL, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     require((text = mremap(text, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, place)) == place);
     require(madvise(text, size, MADV_DONTNEED) == 0);
+  } else if (strcmp(way, "patched") == 0) {  // mremap takes only one mapping, so its parts must join.
+    require(mprotect(text, size, PROT_READ) == 0);
+    require(mmap(text + half, 4096, PROT_READ, MAP_PRIVATE | MAP_FIXED, fd, (off_t)half) == text + half);
+    require(mremap(text, size, size, 0) == text);
   } else if (strcmp(way, "forked") == 0 && fork() != 0) {
     wait(NULL);
   }

@@ -184,9 +184,12 @@ void AddressSpace::forget(uint64_t begin, uint64_t end) {
 void AddressSpace::merge_around(size_t index) {
   for (const size_t upper : {index + 1, index}) {
     if (upper == 0 || upper == mappings_.size()) continue;
+    const Mapping &first = mappings_[upper - 1], &second = mappings_[upper];
+    if (first.is_made != second.is_made && first.file == second.file && first.end == second.begin)
+      store_made();  // or they could never join
     extend_copy(mappings_[upper - 1]);
     extend_copy(mappings_[upper]);
-    if (!continues(mappings_[upper - 1], mappings_[upper])) continue;
+    if (!continues(first, second)) continue;
     mappings_[upper - 1].was_writable |= mappings_[upper].was_writable;
     mappings_[upper - 1].end = mappings_[upper].end;
     if (File* file = mappings_[upper].file) file->release();

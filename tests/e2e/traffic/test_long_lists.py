@@ -36,6 +36,12 @@ def test_results_are_those_with_files(lab, monkeypatch, settings):
     slowlight("replay", output.path, "--host", 0)
 
 
+def test_a_part_that_is_mapped_again_joins_the_rest(lab, monkeypatch):
+    make_all_lists(monkeypatch)
+    reader = program(0, TEST_GUESTS / "list_reader", "{flows}", "patched")
+    assert lab.run(readers() | {"programs": [*readers()["programs"][1:], reader]}).text(0)
+
+
 def test_only_programs_that_need_a_file_get_one(lab, monkeypatch):
     make_all_lists(monkeypatch)
     settings = readers()
