@@ -134,6 +134,7 @@ def test_one_fault_of_each_kind_and_then_a_takeover(stage, expected_with, load):
 @pytest.mark.parametrize("seed, load", enumerate(ALL))
 def test_kills_during_checkpoints_fetches_and_restores(stage, expected_with, seed, load):
     draw = random.Random(seed)
+    stage.draw_lists(seed)
     stage.rhythm = "--epoch", "100ms", "--checkpoint-every", "200ms"
     run = Ordeal(stage, ALL[load], 4, 8, *PATIENT)
     stage.cap(0, "400mbit")

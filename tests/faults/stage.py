@@ -123,6 +123,11 @@ class Stage:
         self.running["head"] = self._spawn("head", self.path / "head.log", *self.wrapper, SLOWLIGHT, *words,
                                            "--listen", self.address, "--workers", workers, *self.rhythm)
 
+    def draw_lists(self, seed):
+        """With an odd seed, even short lists of flows are made as they are read."""
+        if seed % 2:
+            self.env["SLOWLIGHT_TEST_WITHOUT"] = "list_files"
+
     def run(self, workers, *options):
         self.boot(*range(workers))
         self._coordinate(workers, "run", *EXPERIMENT, *PACED, "-o", self.output, *options)

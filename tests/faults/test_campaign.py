@@ -233,6 +233,7 @@ def test_a_slow_machine_raises_the_dilation_and_is_no_failure(stage, expected):
 def test_a_storm_of_kills_at_any_moment(stage, expected, seed):
     """Each round strikes in new work, and may strike again in the roll call, the restore or the replay."""
     draw = random.Random(seed)
+    stage.draw_lists(seed)
     machines = ["head", 0, 1, 2, 3]
     stage.run(4, "--set", f"sync={draw.choice(['strict', 'causal'])}", "--set", "dilation=2000")
     for _ in range(12):

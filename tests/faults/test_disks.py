@@ -190,6 +190,7 @@ def test_power_cuts_in_the_last_moments_and_while_the_tables_are_rebuilt(stage, 
 @pytest.mark.parametrize("seed, load", enumerate(["tcp", "many-flows", "fresh"]))
 def test_a_storm_of_power_cuts_and_one_after_the_end(stage, expected_with, seed, load):
     draw = random.Random(seed)
+    stage.draw_lists(seed)
     machines = ["head", 0, 1, 2]
     for name in machines:
         stage.real_disk(name)

@@ -35,8 +35,9 @@ def test_drawn_shifts_and_a_kill_during_one_give_the_undisturbed_results(lab, ki
     settings["traffic"].update(payload=draw.choice(["fresh", "reused"]),
                                incast={"senders": 8, "size": "100kB", "load": 0.1})
     expected = results(lab.run({**settings, "dilation": "auto"}))
+    lists = {"SLOWLIGHT_TEST_WITHOUT": random.Random(f"{kind} lists").choice(["list_files", ""])}
     output = lab.start(settings, "--local", 3 if kind == "causal" else 4, "--threads", draw.choice([1, 2]),
-                       *BRISK, env=shifting(draw.randrange(100)))
+                       *BRISK, env=shifting(draw.randrange(100)) | lists)
     victim = draw.choice(await_progress(output, MS // 2))
     before = shifts(output)
     while_alive(output, lambda: shifts(output) > before)
