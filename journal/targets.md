@@ -1,6 +1,6 @@
 # Targets
 
-Of models 11 and 12. Earlier ones are in the pages on [abcc1e7c](targets-of-model-10.md) and [0efd1d1c](targets-of-model-7.md).
+Of models 11 to 13. Earlier ones are in the pages on [abcc1e7c](targets-of-model-10.md) and [0efd1d1c](targets-of-model-7.md).
 
 ## No known wrong answer
 
@@ -50,42 +50,65 @@ Of models 11 and 12. Earlier ones are in the pages on [abcc1e7c](targets-of-mode
 
 ## Many machines
 
-The machines were noisy, and each figure is of one or two runs: see [the profile](sixty-four-machines.md) and [the cut by planes](cut-by-planes.md).
-The rule for leaving a machine out was made stricter after the runs on separate machines (40063d0b, 1af2262c), and they were not repeated.
+The machines were noisy, and each figure is of one or two runs: see [the calm machines](calm-machines.md), [inside a round](inside-a-round.md), [the first profile](sixty-four-machines.md) and [the cut by planes](cut-by-planes.md).
 
 | Target | Result |
 |---|---|
-| Where a round goes on 64 machines | Found. Three quarters of it is the wait for a drifting quarter of the machines, whose cores the hypervisor takes. `bench/far_machines` reproduces it. |
-| 16,384 hosts: 64 machines twice as fast as 16 | **Missed:** 1.44 and 1.10 times. That is 2.2 and 1.5 times as fast as abcc1e7c on the same 64, which also had one run as fast as ours. |
-| The reference is never slower on 64 | **Missed:** 3 to 5 times slower under causal sync, before the last change of placement. Strict sync was not run. |
-| 65,536 hosts: a third of the dilation, and 55% in compute | **Missed:** 0.76, and 16%, in one pair on 035dca20 |
-| A round takes 1.2 times a bare exchange | Not judged. The wait after the slowest was 7 to 13 ms, and a bare exchange 9 to 21. |
-| No gap at epochs and checkpoints | 2 to 5% in full epochs, and 6 to 15% over short runs. Checkpoints are unchanged. |
+| Where a round goes on 64 machines | Found: machines whose cores the hypervisor takes, cores that slept between windows, and trades with stolen cores. Mending the last two took a round on 16 machines from 21.8 to 15.1 ms. |
+| 16,384 hosts: 64 machines twice as fast as 16 | **Missed:** 1.55, and 1.74 with a draft in another sitting. Each is one run against four sets of 16. |
+| The reference is never slower on 64 | Level: 1.00 under causal sync, where one set of 16 was 8% faster, and 1.13 under strict. It runs on the calmest 16. |
+| 65,536 hosts: a third of the dilation | 0.19, in one pair over 2.24 ms that was stopped and not verified, and in the release's worst sitting |
+| There, 55% in compute, and five minutes | **Missed:** 42%, and about ten minutes by extrapolation |
+| A round takes 1.2 times a bare exchange | Not judged: none was timed beside it. |
+| Jitter averages out | **Missed.** Working ahead hides the exchange, but adds a fifth to the compute: 1.05, 0.97 and 0.89 times the speed on 8, 15 and 29 machines. A run uses it only where it wins. |
+| No gap at epochs and checkpoints | 2 to 5% in full epochs, and 6 to 15% over short runs |
 | Three links an exchange by planes, or two while cores pause | Met: 2.99, and 1.98 to 2.00 in the step's first 12 ms at full size |
 | A crossing costs half | **Missed:** 0.77 |
 | Dealt racks | Built. Three pairs gave 0.86, 1.68 and 1.15, so the gain is not shown. |
-| A slow link or disk beside a spare costs 15% | [Met on four workers](nobody-waits.md), in single runs: 0.91 for 10 Mb/s, 1.11 for flapping, and 0.93 to 1.00 for slow syncs. Sixteen were not timed. |
-| A third or a quarter of a core, with no spare, costs 15% | **Missed:** 2.70 and 3.58 times slower, for 2.79 and 5.53. Such a worker seems to lose its core while it waits, so that its compute looks normal. |
-| A rack moves while the others keep their state | Built. Every partition still repacks its switches, so a shift took 2 s on 16 machines. Leaving a machine out still restores everybody. |
-| The step on 16 machines; the curves and projection of `docs/scaling.md`; one model for `plan` and `--workers auto`; a core that is taken away | Not begun |
+| A slow link or disk beside a spare costs 15% | [Met on four workers](nobody-waits.md) by model 12, in single runs: 0.91 for 10 Mb/s, 1.11 for flapping, and 0.93 to 1.00 for slow syncs. Sixteen were not timed. |
+| A third or a quarter of a core, with no spare, costs 15% | **Not shown.** That worker sits out within about 3 s. Four workers on a busy machine took 0.74 to 1.95 times as long, where arithmetic gives 1.33. |
+| A rack moves while the others keep their state | Built, and a machine sits out with no restore. A shift took 0.5 s, or 4 s with 65,536 hosts. |
+| One model for `plan` and `--workers auto` | [Built](one-model.md). `plan`'s accuracy was not measured again. |
+| That model predicts the curves within 25% | **Not shown.** From 16 machines it is 5% low on 64, and a third or more too low on one. |
+| The step takes three minutes on a LAN of 64 | Projected only, at 87 s or more |
+| The step on 16 machines; a core that is taken away within a machine | Not begun |
 
 ## The engine
 
-The gains are in CPU time over abcc1e7c, with both builds on one core and three seeds: see [the NICs](nics-run-apart.md), [busy ports](busy-ports.md) and [32 cores](the-step-on-32-cores.md). **All targets are missed.**
+Gains are over abcc1e7c. Those of one core are in CPU time, with three seeds on a busy machine: see [idle laws](idle-laws.md), which also has the floor that the other parts set.
+Those of 32 cores are single runs of [a build with counters](bands.md).
 
 | Case | Target | Gain |
 |---|---|---|
-| The narrow step | 4 | 1.69 to 1.83 |
-| Sprayed NSCC; the experts | 2.5 | 1.24 to 1.28; 1.46 to 1.71 |
-| `rdma`; `rdma-polling` | 2.5 | 1.49 to 1.66; 1.45 to 1.50 |
-| An own transport | 1.8 | 1.29 to 1.34 |
-| Web search over RDMA; `rdma-rpcs` | 1.8; 1.5 | 1.19 to 1.26; 1.11 to 1.16 |
-| `rdma-fresh` | 1.1 | 0.99 to 1.02 |
-| The step's first 25 ms on 32 cores | 4 | [2.1 over c4d16ccd](speed-of-model-12.md), in wall time; abcc1e7c was not run beside it |
-| The reference | 1.1 | None over c4d16ccd |
-| The whole step; htsim and ns-3; 131,072 NICs | | Not run |
+| The whole step on 32 cores | 3, with 85% busy | **Not shown.** It takes 271 s and is 80% busy, but abcc1e7c was not run. A tenth of it gains 2.8. |
+| Its first 25 ms | 4 | 3.9 |
+| The narrow step | 4 | **Missed:** 2.12 to 2.37. Free NICs would give 3.4. |
+| Sprayed NSCC; the experts | 2.5 | **Missed:** 1.56 to 1.60; 2.11 to 2.47 |
+| `rdma`; `rdma-polling` | 2.5 | **Missed:** 1.95 to 1.98; 1.73 to 1.81, where free NICs would give 2.3 |
+| An own transport | 1.8 | Met with today's `dcqcn.c`: 2.11 to 2.30. A law that is never idle gets 1.47 to 1.57. |
+| Web search over RDMA; `rdma-rpcs` | 1.8; 1.5 | **Missed:** 1.27 to 1.39; 1.15 to 1.21, where free NICs would give 1.45 |
+| `rdma-fresh` | 1.1 | 1.08 to 1.10 |
+| The reference | 1.1 | **Missed:** 0.84 and 0.95 |
+| htsim; HPCC's ns-3 | 15; 30 | Met: 38 to 50. ns-3 was not run. |
+| 131,072 NICs | 15 minutes and 32 GB | Met: 492 s and 28.4 GB |
 
-The prototype's gain needed a hand copy of DCQCN. To reach it with each law written once, `law_hooks.h` needs hooks for a batch. Columns by AVX2 (7292f7c2) gained nothing, and the audit still goes by packet.
+Switches do not forward in columns, since those by AVX2 (7292f7c2) gained nothing, and the audit still goes by packet.
+
+## Dear hosts
+
+Against abcc1e7c, on a few cores of a busy machine, and not on 4,096 hosts. Equal runs differed by a fifth or more.
+
+| Target | Result |
+|---|---|
+| `linux-10ms`: twice as fast, in 0.65 of the memory | **[Missed](cheaper-kernel-hosts.md):** 1.35 and 1.03, in 0.87. Kernels that share processes would gain 1.21 more, before the cost of confining them. |
+| HomaModule: twice as fast, in half; the whole 100 ms runs | **Missed:** 1.38 and 1.27, in 0.61. The whole would take 109 GB by proportion, and was not run. |
+| Go, three times | Met: 4.2 |
+| Rings on counted cores take at most 1.5 times the release's time | Met for a token ring: 1.44, from 50. **Missed** for a pipeline of rings, at 2.9, and two threads that sort, at 5.7. |
+| Spinning mutilate costs at most three times blocking | Met: 1.4, from 11.5. The 75 was not reproduced. eRPC and testpmd were not profiled. |
+| Open MPI's start: 2.5 times, in 0.4 of the memory | [3.0 times, by the launcher](starting-mpi.md), in one pair against model 12. The memory is **missed,** since UCX itself writes most of it. |
+| An all-reduce on 1,024 ranks | Met, with shorter queues in UCX: 58 GB |
+| A closed-loop service, 1.7 times | **[Missed](sparse-runs.md):** 1.2. On Linux's stack 1.1 on one core, and 0.65 to 0.8 on four that were overloaded. |
+| ngtcp2, usrsctp and Python, 1.35 times | **Missed,** with no gain. [It cannot be reached that way](bound-of-translated-code.md): with no checks and no count they gain 1.10 to 1.23. |
 
 ## Waves, and results that scale
 
@@ -96,13 +119,15 @@ Each figure is of one run on shared cores: see [waves](waves-and-silence.md), [l
 | 16 of 32 workers killed lose under twice the wave's length | Met: 18.9 s of 32 at one a second, and 8.9 to 10.6 of 16 at two. Two runs that were struck 3 s after their start went back to time zero. |
 | One silent loss every 14 s leaves 60% | Met: 64 to 70% |
 | 100 of 1,000 lost keep a checkpoint in 99% | Met: 99.75%, in a unit test of the places |
-| After 50,000 epochs, twice the memory, files and takeover | 1.3 and 1.5 times. **The takeover is missed,** at 2.0 to 2.2, or 1 s. |
+| After 50,000 epochs, twice the memory, files and takeover | 1.3 and 1.5 times. **The takeover is missed,** at 2.0 to 2.2 or 1 s, and at 3.3 on a busier machine. |
 | A calm run is 2% slower at most | Hidden by noise of 20% |
-| The step takes 3 s from its last epoch to verified | 3.3 s for 7.3, with all its flows but small sizes, on a busy machine. The whole step was not timed. |
-| 65,536 hosts spend 6 s outside the epochs | **Missed.** The end alone takes 7.5 s, for 19, on one machine. |
-| A sweep of 2,000 tiny runs takes 0.7 GB, and starts again at once | 100 take 38 MB, so about 0.72 GB. Starting again is no quicker. |
+| The step takes 3 s from its last epoch to verified | **Not shown.** With all its flows but small sizes it took 3.3 s for 7.3, and `verify` has become quicker since. |
+| 65,536 hosts spend 6 s outside the epochs | **Missed.** On one busy machine the set-up takes 2 s, and the end 7.5 to 11, for 19. |
+| A sweep of 2,000 tiny runs takes 0.7 GB, and starts again at once | **Missed:** 0.72 to 0.84 GB by proportion. A hundred start again in 1.7 s, for 2.9. |
 | A job shows its progress | Met |
-| 100 million flows; workers make the rows; faults on 64 separate machines | Not begun |
+| 100 million flows: the first commit in 10 s, and 2 GB at the coordinator | [10.8 s beside a load of 37](lists-made-as-read.md), with 1.4 GB of disk. The coordinator had 0.04 GB then, and 0.67 after the rows of 72 million unplayed flows. No such run was played to its end. |
+| Workers draw flows as they come due, and make the rows; records describe themselves | **Not built** |
+| A wave, a power cut and a partition on 64 separate machines | Met, once: six recoveries, and the undisturbed digest. There was no standby. |
 
 ## Real transports, and own switches
 
@@ -113,15 +138,19 @@ Each figure is of one run on shared cores: see [waves](waves-and-silence.md), [l
 | eRPC on 64 hosts prints the true round trip | Met, with a small program over the unchanged library: 27.0 µs, of which cables and buses take 26.0 |
 | `ibv_uc_pingpong`, and `ibv_rc_pingpong -N -t` | Met |
 | A run that uses none of this keeps its digest | Met for sockets and the `rdma` player. **Missed** for programs that load `libibverbs` dynamically, which start sooner. |
-| IPv6, MPI's launcher, hosts that differ, BPF | Not begun |
-| ConWeave against its ns-3 simulator | Not run. On `examples/switches/balance.yaml` the 95th percentiles are 5.18 for ECMP, 4.58 for CONGA and 3.64 for ConWeave, with one seed. |
+| `iperf3 -6` agrees with arithmetic | [Met](ipv6.md) within 0.3% on both stacks, at 1 Gb/s |
+| PLB shortens a permutation whose paths collide | By 19 to 44% in the four seeds that collide, with 3 rounds before a rehash. The two others take 30% longer, and Linux's default of 12 never fired. |
+| MPI's launcher; PyTorch on 16 hosts, to the native loss | [Met](starting-mpi.md), within 2.3 parts in ten million. PyTorch ran on one worker only. |
+| Hosts that differ | Clocks, except on hosts that play flows, and drawn delays and costs of packets. Drawn `call_cost`, pauses and crashes are not ported. |
+| BPF | Not begun |
+| ECMP, CONGA and ConWeave rank as in ns-3, within 10%, in a fifth of its time | [Met](own-switches.md#against-conweaves-simulator) at both loads, in a tenth of the time, but that CONGA at 80% is 7 to 14% higher. The comparison found a bug in our ConWeave. |
 | Stock `ib_write_bw` under ConWeave is in order | Met, once: 22 reroutes |
-| One digest on 4,096 hosts, on 16 workers and after a kill | Shown on 512 hosts for ConWeave and CONGA, and after a kill for all four examples at their own sizes |
+| One digest on 4,096 hosts, on 16 workers and after a kill | Met for all four examples, under both kinds of sync, with short traffic |
 | UGAL on the worst pattern | At least 3.3 times as fast as the direct way, where arithmetic allows 4.5 |
 | Drawn hooks' verdicts match the trace, and a hook's bug fails by name | Met, on 24 seeds and for 11 kinds |
-| `replay --gdb` stops in a switch | Not built |
+| `replay --gdb` stops in a switch | Met, with `--switch` |
 
-Issues 68 and 71, on dear hosts and the last check, are not begun.
+Issue 71, the last check, is not begun.
 
 ## Checks
 
@@ -166,13 +195,16 @@ The changed fault tests had a second reader. These are less strict than they wer
   On one free core, loops that only spin or yield get equal time whatever their niceness. A rate of `rdtsc` is not followed across a computation of under 131,072 instructions, or after an instruction's eighth pair.
 - **Recovery.** A flipped bit that a checkpoint keeps, and that crashes the worker, still aborts the run. Ids in measurements and completions are not checked before the commit.
 - **Hidden inputs on another machine.** After `resume`, a miss in a neighbouring folder aborts the run even if that folder only gained another file. git stops its upward search at the working folder, as it did. A killed writer can leave `identity.json.N.tmp`.
-- **Many machines.** Each window's slowest is 3 to 5 times the median, and another machine each time: that needs slack of several rounds, or a partition run twice. The reference should start on the calmest 16.
-  Nothing reads the stolen time in `/proc/stat`. The first guess of a far round's cost is too high for a fast LAN. A census's bytes still grow with the workers. `plan` does not model the overlap.
-- **Shifts.** With fresh RDMA payloads one grew from 0.14 to 1.06 s as a run went on. Under drifting slowness one run kept shedding machines and took none back. `events.log` announces a shift that may then be given up.
-- **Waves.** A damaged joined file is preferred to a sound single one beside it, so that epoch runs again. A `resume` that is killed before it restores is not counted in `recoveries`. A further loss keeps the fetched checkpoint, but not the restored hosts or the connections. The least wait for a silent worker grows with `--failure-timeout`. A takeover still reads every segment once. Four and five copies were not timed.
+- **Many machines.** Working ahead does not cover PFC, planes or over 64 workers. One sitting's exchange of 80 ms with 65,536 hosts is unexplained. A census's bytes still grow with the workers. The cut is fixed for an incarnation.
+  Losing a worker that sits out costs a whole recovery. A slow disk on such a worker, and a first team that lacks memory, have no test. One run of 16 workers with a robbed one committed nothing in 20 s, unexplained.
+- **Shifts.** With fresh RDMA payloads one grew from 0.14 to 1.06 s as a run went on. `events.log` announces a shift that may then be given up.
+- **Waves.** A `resume` that is killed before it restores is not counted in `recoveries`. A further loss keeps the fetched checkpoint, but not the restored hosts or the connections. The least wait for a silent worker grows with `--failure-timeout`. A takeover still reads every segment once. Four and five copies were not timed.
 - **Sweeps.** Damage in place to a shared input hits all runs. `verify` and `pack` name it, but starting the sweep again does not.
 - **DPDK and verbs.** The port has no timestamps or `rte_flow`, and only DPDK 22.11 was tried. TAS and its application, spinning on counted cores, cost about 1,400 core-seconds for a host's second.
   Unreliable connections have no congestion control under `hpcc`, `swift` and `nscc`. A statically linked verbs program gets neither the extended verbs nor the names of refusals. No load of `tests/faults` has DPDK or own switches.
+- **IPv6.** The bundled players use IPv4. There are no link-local addresses, and extension headers other than the fragment's are carried unread.
+- **Dear hosts.** Counted hosts do not skip a loop that sets a `timerfd`. Processes that share a mapping, and threads with niceness, are still about 100 times slower on counted cores. gdb cannot read a payload's page that Linux's stack has only noted.
+  Open MPI's polling over TCP is not skipped, nor the 400 ms loop with which conda's MPI libraries start. A graph of waits is still a real file.
 - **Own switches.** CONGA and ConWeave know a path by its first link only, and the backpressure example does not pause NICs.
 
 ## Remainders without a script
