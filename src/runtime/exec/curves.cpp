@@ -8,19 +8,25 @@ namespace {
 
 using Step = Curves::Step;
 
-// The guest's registers are in the CPU, so this borrows one, and puts MXCSR back too.
-#define WITH_XMM0(code)                                                          \
-  asm volatile("movups %%xmm0, %[kept]; stmxcsr %[control]; " code               \
-               "; movups %[kept], %%xmm0; ldmxcsr %[control]"                    \
-               : [value] "+r"(value), [kept] "=m"(kept), [control] "=m"(control) \
-               : [other] "m"(other))
+uint32_t present_control() {
+  uint32_t control = 0;
+  asm volatile("stmxcsr %0" : "=m"(control));
+  return control;
+}
+
+// The guest's registers are in the CPU, so this borrows one, and MXCSR.
+#define WITH_XMM0(code)                                            \
+  asm volatile("movups %%xmm0, %[kept]; ldmxcsr %[control]; " code \
+               "; movups %[kept], %%xmm0; ldmxcsr %[present]"      \
+               : [value] "+r"(value), [kept] "=m"(kept)            \
+               : [other] "m"(other), [control] "m"(control), [present] "m"(present))
 #define ON_DOUBLES(name) WITH_XMM0("movq %[value], %%xmm0; " name " %[other], %%xmm0; movq %%xmm0, %[value]")
 
-uint64_t on_doubles(Step step, uint64_t first, uint64_t second) {
+uint64_t on_doubles(Step step, uint64_t first, uint64_t second, uint32_t control) {
   const bool swaps = step == Step::kSubtractDoubleFrom || step == Step::kDivideDoubleInto;
   uint64_t value = swaps ? second : first, kept[2];
   const uint64_t other = swaps ? first : second;
-  uint32_t control = 0;
+  const uint32_t present = present_control();
   if (step == Step::kTruncate) {
     WITH_XMM0("movq %[value], %%xmm0; cvttsd2si %%xmm0, %[value]");
     return value;
@@ -47,7 +53,7 @@ uint64_t on_doubles(Step step, uint64_t first, uint64_t second) {
 #undef ON_DOUBLES
 #undef WITH_XMM0
 
-uint64_t apply(Step step, uint64_t value, uint64_t number) {
+uint64_t apply(Step step, uint64_t value, uint64_t number, uint32_t control) {
   const __int128 first = static_cast<int64_t>(value), second = static_cast<int64_t>(number);
   const auto fitted = [](__int128 result) {
     return result == static_cast<int64_t>(result) ? static_cast<uint64_t>(result) : Curves::kBroken;
@@ -70,7 +76,7 @@ uint64_t apply(Step step, uint64_t value, uint64_t number) {
     case Step::kDivide:
       return static_cast<int64_t>(value) / static_cast<int64_t>(number);
     default:
-      return on_doubles(step, value, number);
+      return on_doubles(step, value, number, control);
   }
 }
 
@@ -80,16 +86,19 @@ uint64_t apply(Step step, uint64_t value, uint64_t number) {
 bool Curves::is_quiet(Step step, uint64_t value) {
   constexpr uint32_t kInexact = 0x20, kMasks = 0x1f80, kFlushes = 0x8040;
   if (step < Step::kToDouble) return true;
-  uint32_t control = 0;
-  asm volatile("stmxcsr %0" : "=m"(control));
+  const uint32_t control = present_control();
   const bool is_exact = step == Step::kCompareDouble || (step == Step::kToDouble && value < kExactMax);
   return (control & (kMasks | kFlushes)) == kMasks && (is_exact || (control & kInexact));
+}
+
+Curves::Id Curves::add_step(Id from, Step step, uint64_t number) {
+  return add({from, step, present_control(), number});
 }
 
 uint64_t Curves::at(Id curve, uint64_t rounds) const {
   const Node& node = nodes_[curve];
   return node.from == 0 ? node.number + rounds * node.slope
-                        : apply(node.step, at(node.from, rounds), node.number);
+                        : apply(node.step, at(node.from, rounds), node.number, node.control);
 }
 
 uint64_t Curves::rounds_within(Id curve, uint64_t rounds, uint64_t least, uint64_t most) const {

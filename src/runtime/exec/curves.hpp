@@ -20,7 +20,7 @@ class Curves {
     kMultiplyHigh,  // by an unsigned constant
     kMultiplyHighSigned,
     kDivide,  // by a positive constant
-    // The rest use the guest's MXCSR.
+    // The rest use the guest's MXCSR, as it is when they are added.
     kToDouble,
     kCompareDouble,
     kTruncate,
@@ -48,8 +48,8 @@ class Curves {
   }
   bool has_room() const { return count_ + 2 <= kMax; }
 
-  Id add_line(uint64_t now, uint64_t slope) { return add({0, {}, now, slope}); }
-  Id add_step(Id from, Step step, uint64_t number) { return add({from, step, number}); }
+  Id add_line(uint64_t now, uint64_t slope) { return add({.number = now, .slope = slope}); }
+  Id add_step(Id from, Step step, uint64_t number);
 
   // So many rounds after the present one.
   uint64_t at(Id curve, uint64_t rounds) const;
@@ -75,6 +75,7 @@ class Curves {
   struct Node {
     Id from;  // none, for a line
     Step step;
+    uint32_t control;  // MXCSR, which the rest of the round may change
     uint64_t number, slope;
     const uint64_t* source;
   };

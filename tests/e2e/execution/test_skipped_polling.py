@@ -161,6 +161,19 @@ def test_drawn_event_loops_end_as_if_every_round_were_made(lab, seed):
     assert skipped.digest == plain.digest == spread.digest and calls_made(skipped) == calls_made(spread)
 
 
+def test_a_time_is_rounded_as_it_was_when_it_became_a_double(lab):
+    build(lab, """for (volatile double now, end = 1L << 59; narrow++ < 4;) {
+          for (start = ns(CLOCK_MONOTONIC) + 300037 * narrow - (1L << 59), now = 0; now < end; ++wide) {
+            volatile long time = ns(CLOCK_MONOTONIC) - start;
+            _MM_SET_ROUNDING_MODE(_MM_ROUND_UP), now = time, _MM_SET_ROUNDING_MODE(_MM_ROUND_DOWN);
+          }
+          printf("%ld ", wide);
+        }""")
+    settings = experiment(program(0, "./poll"))
+    plain, skipped = lab.run(settings, env=EVERY_ROUND), lab.run(settings)
+    assert skipped.text(0) == plain.text(0) and calls_made(skipped) < calls_made(plain) / 10
+
+
 def test_an_event_loop_that_sets_its_timer_in_every_round_waits_for_minutes(lab):
     build(lab, EVENT_START + """for (int job = 1; job <= 300; ++job) {
           for (const double end = seconds() + 0.9; seconds() < end && seconds() > end - 1;)
