@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/median.hpp"
 #include "base/seconds.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/local_disk.hpp"
-#include "sync/pacing/cost_table.hpp"
 #include "sync/window/schedule.hpp"
 
 namespace slowlight {
@@ -35,6 +35,32 @@ double bytes_delivered(const Path& output, VirtualTime from) {
 
 }  // namespace
 
+Sample mean_window(std::span<const pacing::CostRow> rows) {
+  Sample sample{.machines = rows.back().partition + 1};
+  std::set<PartitionId> team;
+  double played = 0;  // windows, summed over the team
+  std::vector<double> latencies;
+  for (const auto& [epoch, start, end, partition, costs] : rows) {
+    sample.compute_s += costs.compute_s;
+    sample.critical_s += costs.critical_s;
+    sample.exchange_s += costs.compute_s + costs.exchange_s - costs.critical_s;
+    sample.frames += costs.frames_sent;
+    sample.bytes += costs.bytes_sent;
+    if (epoch == rows.back().epoch) sample.memory_bytes += kMemoryGrowth * costs.memory_bytes;
+    if (costs.windows == 0) continue;
+    team.insert(partition);
+    played += costs.windows;
+    latencies.push_back(costs.latency_s);
+    sample.worked_ahead = window::is_working_ahead(costs.shape);
+  }
+  const double windows = played / team.size();
+  sample.stride_s = to_seconds(rows.back().end - rows.front().start) / windows;
+  for (double* sum : {&sample.critical_s, &sample.exchange_s}) *sum /= played;
+  for (double* sum : {&sample.compute_s, &sample.frames, &sample.bytes}) *sum /= windows * sample.machines;
+  sample.latency_s = median(latencies);
+  return sample;
+}
+
 Sample read_sample(const Path& output, VirtualTime load_start, double threads) {
   std::vector<pacing::CostRow> rows = pacing::parse_cost_table(read_file(output / pacing::kCostTableName));
   const VirtualTime end = rows.back().end;
@@ -45,32 +71,15 @@ Sample read_sample(const Path& output, VirtualTime load_start, double threads) {
   const VirtualTime from = std::min(load_start + (end - load_start) / kWarmUpParts, last_busy->start);
   double loaded_s = 0;
   for (const pacing::CostRow& row : rows) {
-    if (row.partition == 0 && row.start >= std::min(from, load_start))
+    if (row.partition == last_busy->partition && row.start >= std::min(from, load_start))
       loaded_s += row.end < end ? row.costs.wall_s : row.costs.compute_s + row.costs.exchange_s;
   }
   std::erase_if(rows, [&](const pacing::CostRow& row) { return row.start < from; });
 
-  Sample sample{.machines = rows.back().partition + 1, .threads = threads};
-  double windows = 0;  // summed over the machines
-  std::vector<double> latencies;
-  for (const auto& [epoch, start, epoch_end, partition, costs] : rows) {
-    windows += costs.windows;
-    sample.compute_s += costs.compute_s;
-    sample.critical_s += costs.critical_s;
-    sample.exchange_s += costs.compute_s + costs.exchange_s - costs.critical_s;
-    sample.frames += costs.frames_sent;
-    sample.bytes += costs.bytes_sent;
-    if (epoch == rows.back().epoch) sample.memory_bytes += kMemoryGrowth * costs.memory_bytes;
-    latencies.push_back(costs.latency_s);
-  }
+  Sample sample = mean_window(rows);
+  sample.threads = threads;
   const double wall_s = nlohmann::json::parse(read_file(output / "summary.json")).at("wall_s");
   sample.setup_s = std::max(0.0, wall_s - loaded_s);
-  sample.stride_s = to_seconds(end - rows.front().start) * sample.machines / windows;
-  for (double* sum :
-       {&sample.compute_s, &sample.critical_s, &sample.exchange_s, &sample.frames, &sample.bytes})
-    *sum /= windows;
-  sample.worked_ahead = window::is_working_ahead(rows.back().costs.shape);
-  sample.latency_s = median(latencies);
   sample.flow_bytes_per_s =
       bytes_delivered(output, rows.front().start) / to_seconds(end - rows.front().start);
   return sample;

@@ -3,6 +3,7 @@
 
 #include "base/file.hpp"
 #include "base/time.hpp"
+#include "sync/pacing/cost_table.hpp"
 
 namespace slowlight {
 
@@ -22,6 +23,9 @@ struct Sample {
   double setup_s = 0;
   bool worked_ahead = false;
 };
+
+// What whole epochs say, of which some has windows. A machine that sits out counts as one without load.
+Sample mean_window(std::span<const pacing::CostRow> rows);
 
 // Leaves out the first epochs after `load_start`, in which memory is touched for the first time and the links
 // are still filling, unless there is no other.
