@@ -58,7 +58,8 @@ which moved the digests of Linux's hosts once, and no table.
 ## Building a module once
 
 HomaModule was built at every launch, in 9 s, because the Makefiles of its `test` and `util` folders name include paths outside it. Its build never enters those.
-An inner Makefile now counts only if another names its folder, or the last build went there.
+A Makefile now counts only if the build opens it, which inotify tells; without inotify all count.
+The first rule looked for the folder's name in the other Makefiles. It missed `$(MAKE) -C $(@D)`, and a stale module ran.
 
 ## What each change gains
 

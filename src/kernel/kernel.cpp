@@ -122,8 +122,8 @@ class ModuleChooser {
     }
     const Path top = tree_.folder / "own-modules" / content_name(inputs);
     Path copy = place_of_copy(top, folder);
-    if (may_read_unlisted(sources, copy) || !exists(top / ".built") ||
-        read_file(top / ".built") != outside_inputs(copy, top)) {
+    const Path holds_with = top / ".holds-with";  // there only if the build may be used again
+    if (!exists(holds_with) || read_file(holds_with) != outside_inputs(copy, top)) {
       fs::remove_all(top);
       for (const auto& [file, bytes] : sources) {
         refuse_outside_objects(folder, file, bytes);
@@ -131,10 +131,12 @@ class ModuleChooser {
         replace_file(copy / file, bytes);
         fs::permissions(copy / file, fs::status(folder / file).permissions() | fs::perms::owner_write);
       }
+      const UnlistedReads unlisted(sources, copy);
       compile(copy, folder, top);
       for (const auto& [name, file] : listed_in(copy / "modules.order"))
         refuse_real_instructions(file, folder);
-      if (const auto outside = outside_inputs(copy, top)) replace_file(top / ".built", *outside);
+      if (const auto outside = outside_inputs(copy, top); outside && !unlisted.may_have_happened())
+        replace_file(holds_with, *outside);
     }
     symbol_lists_ += (copy / "Module.symvers").string() + ' ';
     return copy;

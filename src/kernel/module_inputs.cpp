@@ -1,5 +1,8 @@
 #include "kernel/module_inputs.hpp"
 
+#include <poll.h>
+#include <sys/inotify.h>
+
 #include <algorithm>
 #include <regex>
 #include <set>
@@ -42,30 +45,6 @@ bool may_read_unlisted(const Path& file, const Bytes& bytes) {
   return has_any(bytes, {".incbin", ".include", "__has_include"});
 }
 
-bool names_folder(std::string_view makefile, const std::string& name) {
-  const auto is_in_name = [&](size_t at) {
-    return at < makefile.size() && (isalnum(makefile[at] & 0xff) != 0 || makefile[at] == '_');
-  };
-  for (size_t at = 0; (at = makefile.find(name, at)) != makefile.npos; ++at) {
-    const size_t end = at + name.size();
-    const bool leads_to_file = makefile.substr(end).starts_with('/') && is_in_name(end + 1) &&
-                               !makefile.substr(end + 1).starts_with("Makefile");
-    if (!is_in_name(at - 1) && !is_in_name(end) && !leads_to_file) return true;
-  }
-  return false;
-}
-
-// Tests and tools often have Makefiles in folders of their own, which nothing leads the module's build into.
-bool may_be_used(const Path& makefile, const std::map<Path, Bytes>& sources, const Path& copy) {
-  const Path folder = makefile.parent_path();
-  if (folder.empty()) return makefile == "Kbuild" || !sources.contains("Kbuild");
-  return exists(copy / folder / "modules.order") || std::ranges::any_of(sources, [&](const auto& other) {
-           const Path& file = other.first;
-           return is_makefile(file) && file.parent_path() != folder &&
-                  names_folder(other.second, folder.filename());
-         });
-}
-
 }  // namespace
 
 // The real names may have letters that Linux's Makefiles would misread.
@@ -106,11 +85,18 @@ void refuse_outside_objects(const Path& folder, const Path& file, const Bytes& b
   }
 }
 
-bool may_read_unlisted(const std::map<Path, Bytes>& sources, const Path& copy) {
-  return std::ranges::any_of(sources, [&](const auto& source) {
-    const auto& [file, bytes] = source;
-    return (!is_makefile(file) || may_be_used(file, sources, copy)) && may_read_unlisted(file, bytes);
-  });
+UnlistedReads::UnlistedReads(const std::map<Path, Bytes>& sources, const Path& copy)
+    : openings_(inotify_init1(IN_CLOEXEC)) {
+  for (const auto& [file, bytes] : sources) {
+    if (!may_read_unlisted(file, bytes)) continue;
+    is_assumed_ |=
+        !is_makefile(file) || inotify_add_watch(openings_.get(), (copy / file).c_str(), IN_OPEN) < 0;
+  }
+}
+
+bool UnlistedReads::may_have_happened() const {
+  pollfd events{.fd = openings_.get(), .events = POLLIN, .revents = 0};
+  return is_assumed_ || poll(&events, 1, 0) != 0;
 }
 
 std::optional<std::string> outside_inputs(const Path& copy, const Path& top) {

@@ -19,9 +19,17 @@ std::vector<Path> link_surroundings(const Path& copy, const Path& folder);
 // They would be written through those links.
 void refuse_outside_objects(const Path& folder, const Path& file, const Bytes& bytes);
 
-// Whether a folder's files may make the build depend on more than the headers that Linux's build lists.
-// `copy` is where it was last built, if it was.
-bool may_read_unlisted(const std::map<Path, Bytes>& sources, const Path& copy);
+// Watches a build in `copy`, for whether it may depend on more than the headers that Linux's build lists.
+// Tests and tools often have Makefiles of their own, which count only if the build opens them.
+class UnlistedReads {
+ public:
+  UnlistedReads(const std::map<Path, Bytes>& sources, const Path& copy);
+  bool may_have_happened() const;
+
+ private:
+  Fd openings_;
+  bool is_assumed_ = false;
+};
 
 // Once the links are gone: a line for each listed header outside the copy and Linux, with its content's name.
 // Nothing if those do not tell whether the build still holds.

@@ -114,6 +114,18 @@ def test_a_makefile_in_an_inner_folder_counts_only_if_the_build_may_enter_it(lab
     assert ("Building" in lab.run(settings).process.stderr) == is_built_again
 
 
+def test_an_inner_makefile_counts_though_no_rule_names_its_folder(lab):
+    module = write_module(lab, "mine", f'    #include "made/window.h"{TELLS}')
+    (lab.inputs / "mine/Kbuild").write_text(
+        "obj-m := mine.o\n$(obj)/mine.o: $(obj)/made/window.h\n$(obj)/made/window.h:\n\t$(MAKE) -C $(@D)\n")
+    (lab.inputs / "mine/made").mkdir()
+    (lab.inputs / "mine/made/Makefile").write_text("window.h:\n\tcp ../../window.txt $@\n")
+    settings = on_linux(program(0, "true"), host=linux(modules=[module]))
+    for window in 10, 20:
+        (lab.inputs / "window.txt").write_text(f"#define WINDOW {window}\n")
+        assert f"] window {window}\n" in lab.run(settings).text(0, "dmesg")
+
+
 def test_a_modules_build_writes_nothing_beside_its_folder(lab):
     module = write_module(lab, "mine", TELLS)
     (lab.inputs / "other.c").write_text("int other;\n")
