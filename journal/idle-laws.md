@@ -13,7 +13,7 @@ No function stood out: 290 for each packet sent were in the fused hook, and the 
 
 ## The decision
 
-A law sets `send_idle_until`, and its `send` is not called before then, on any path. That is three lines of `dcqcn.c`. A law over RoCE that has no `ack` hook and sets no window then has no effect until that time or a CNP.
+A law sets `send_idle_until`, and its `send` is not called before then, on any path. That is one line of `dcqcn.c`. Any hook of the flow ends the idle time. At first a hook had to do that itself, and a copy with a new `ack` or `loss` hook silently kept its old rate. A law over RoCE that has no `ack` hook and sets no window then has no effect until that time or a CNP.
 What its hooks do meanwhile is the same for every law, so `nic_steady.cpp` does it, with the functions of `pacer.h`. No law is copied, and one in the sandbox gains as much as the built-in one. Five lines of go-back-N are stated twice.
 
 A steady sender's pacer moves into three cache lines of its stream, and goes back before any hook. A quiet receiver touches two lines, and its packets are tested, counted and stored as a run.

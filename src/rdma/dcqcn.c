@@ -2,7 +2,7 @@
 //
 // The law is the one that NICs run, in which a CNP only sets a flag for two periodic checks: one moves alpha,
 // and one cuts the rate. Its timers are caught up with when the rate is needed, and when an increase may end
-// a slow flow's wait.
+// a slow flow's wait. Before you change a copy, read the comment on on_send().
 #include "slowlight_law.h"
 
 struct settings {
@@ -97,17 +97,27 @@ static void on_cnp(const struct law_event* e) {
     f->has_cnp = true;
   }
   f->decrease_at = now + p->decrease_interval - (now - f->first_cnp_at) % p->decrease_interval;
-  e->flow->send_idle_until = 0;
 }
 
 static void set_rate(const struct law_event* e) {
   struct state* f = e->state;
-  e->flow->send_idle_until = NIC_NEVER;
   if (f->rate == 0) return;
   catch_up(e->settings, f, e->device->now, (double)e->connection->rate);
   e->flow->rate = f->rate;
   e->flow->review_at = f->increase_at;
-  e->flow->send_idle_until = f->decrease_at < f->increase_at ? f->decrease_at : f->increase_at;
+}
+
+static int64_t next_timer(const struct state* f) {
+  if (f->rate == 0) return NIC_NEVER;
+  return f->decrease_at < f->increase_at ? f->decrease_at : f->increase_at;
+}
+
+// This is NOT called for most packets, because of its last line, which is there for speed alone. It holds
+// while only another hook or next_timer() can change the rate. Delete it from a copy that counts or logs
+// packets, adds a timer, or lets the rate depend on anything else.
+static void on_send(const struct law_event* e) {
+  set_rate(e);
+  e->flow->send_idle_until = next_timer(e->state);
 }
 
 static const struct law law = {.delivery = LAW_ROCE,
@@ -115,6 +125,6 @@ static const struct law law = {.delivery = LAW_ROCE,
                                .state_bytes = sizeof(struct state),
                                .ack_every = 4,
                                .start = start,
-                               .send = set_rate,
+                               .send = on_send,
                                .cnp = on_cnp,
                                .review = set_rate};

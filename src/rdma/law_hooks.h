@@ -18,7 +18,7 @@ static void law_setup(struct nic_device* d) {
       (law.delivery == LAW_SELECTIVE ? sizeof(struct law_any_order) + SR_BLOCKS_MIN * sizeof(struct sr_block)
                                      : sizeof(struct law_in_order));
   d->extended = d->data_words = law.delivery != LAW_ROCE;
-  d->is_law = true;
+  d->is_law = true;  // delete this from a copy that changes these hooks, or the NIC goes on playing ours
   d->needs_ecn = law.needs_ecn;
   d->wants_ecn = law.delivery == LAW_ROCE && law.cnp;
   if (law.telemetry_hops == 0) return;
@@ -56,12 +56,20 @@ static void law_open(struct nic_device* d, struct nic_connection* c) {
   law_tell(law.open, d, c, &(struct law_event){0});
 }
 
+static inline struct nic_connection* law_counted(struct nic_connection* c) {
+  if (law.delivery != LAW_ROCE || !law_of(c)->is_uncounted) return c;
+  law_of(c)->is_uncounted = false;
+  law_count(c);
+  return c;
+}
+
+// A law may look at another flow, too.
+#define nic_find(connection) law_counted(nic_find(connection))
+
 // Before a hook that may call the law.
 static inline void law_catch_up(struct nic_device* d, struct nic_connection* c) {
   law_follow_path(d, c);
-  if (law.delivery != LAW_ROCE || !law_of(c)->is_uncounted) return;
-  law_of(c)->is_uncounted = false;
-  law_count(c);
+  law_counted(c);
 }
 
 static void law_close(struct nic_device* d, struct nic_connection* c) {

@@ -29,11 +29,12 @@ struct law_flow {
   // without waiting for the flow's pace.
   int64_t review_at;
 
-  // And this, which starts as 0. Until then `send` is not called, which makes a run over LAW_ROCE much
-  // quicker.
+  // And this, which is 0 whenever a hook begins. Until then, or until the flow's next hook, `send` is not
+  // called, which makes a run over LAW_ROCE much quicker.
   int64_t send_idle_until;
 };
 
+// Its pointers hold until the hook returns. Another flow of the NIC is `law_of(nic_find(id))->flow`.
 struct law_event {
   const struct nic_device* device;  // has `now`
   const struct nic_connection* connection;

@@ -2,6 +2,24 @@
 // so the results differ if the NIC stands in for its hooks wrongly.
 #include "slowlight_law.h"
 
+// What it sees of the NIC's last flow that was too long to have ended since.
+static int64_t look_at_another(const struct law_event* e) {
+  static uint32_t id;
+  static int64_t open_until;
+  const struct nic_connection* c = e->connection;
+  int64_t seen = 0;
+  if (e->device->now < open_until) {
+    struct nic_connection* other = nic_find(id);
+    const struct law_flow* flow = &law_of(other)->flow;
+    seen = other->acked + 31 * (flow->sent + 31 * (flow->in_flight + (int64_t)(flow->size_in_flight * 4096)));
+  }
+  if (c->posted - c->acked - e->flow->in_flight > 200) {
+    id = c->id;
+    open_until = e->device->now + 10 * NIC_MICROSECOND;
+  }
+  return seen;
+}
+
 static void stir(const struct law_event* e) {
   struct law_flow* flow = e->flow;
   const struct nic_connection* c = e->connection;
@@ -14,8 +32,9 @@ static void stir(const struct law_event* e) {
                            c->acked,
                            c->delivered,
                            c->timer_at,
-                           flow->round_trip_min};
-  for (int i = 0; i < 8; ++i) *seen = (*seen ^ *seen >> 29 ^ (uint64_t)facts[i]) * 0x9e3779b97f4a7c15;
+                           flow->round_trip_min,
+                           look_at_another(e)};
+  for (int i = 0; i < 9; ++i) *seen = (*seen ^ *seen >> 29 ^ (uint64_t)facts[i]) * 0x9e3779b97f4a7c15;
   const uint32_t draw = *seen >> 32;
   nic_log("draw", draw);
   flow->rate = draw % 4 == 0 ? 0 : (double)c->rate * (draw / 4 % 8 + 1) / 8;

@@ -95,6 +95,18 @@ def test_a_copy_of_dcqcn_gets_the_default_marks(lab):
     assert copy.digest != lab.run({**settings, "switch": {**LOSSLESS, "ecn": "off"}}).digest
 
 
+def test_a_hook_that_is_added_to_a_copy_of_dcqcn_ends_its_idle_time(lab):
+    hook = "static void up(const struct law_event* e) { ((struct state*)e->state)->rate *= 1.001; }\n"
+    law = "static const struct law law = {"
+    changed = (ROOT / "src/rdma/dcqcn.c").read_text().replace(law, f"{hook}{law}.ack = up, ")
+    (lab.inputs / "idle.c").write_text(changed)
+    (lab.inputs / "busy.c").write_text(changed.replace("e->flow->send_idle_until =", "int64_t unused ="))
+    settings = over_rdma(lab, [(host, 0, 2_000_000, 100) for host in range(1, 5)], "dcqcn")
+    idle, busy, plain = (lab.run({**settings, "host": {"rdma": {"transport": name}}}).digest
+                         for name in ["./idle.c", "./busy.c", "dcqcn"])
+    assert idle == busy != plain
+
+
 def test_tcp_does_not_wait_for_a_handshake_that_was_lost_before_its_flow(lab):
     settings = listing(lab, [], "tcp", switch={"port_buffer": "5MB"},
                        traffic={"permutation": {"size": "1MB"}},
