@@ -63,8 +63,11 @@ void ProcessGroup::kill_all() {
   if (!stopping_.exchange(true) && id_ != 0 && !all_reaped_) kill(-id_, SIGKILL);
 }
 
-void ProcessGroup::end(pid_t pid) const {
-  if (owns(pid)) kill(pid, SIGKILL);
+void ProcessGroup::end(pid_t pid) {
+  const std::lock_guard lock(mutex_);
+  if (!owns(pid)) return;
+  ended_.insert(pid);
+  kill(pid, SIGKILL);
 }
 
 void ProcessGroup::reap() {
@@ -83,7 +86,7 @@ void ProcessGroup::reap() {
     living_[pid / 64] &= ~bit_of(pid);
     reaped_cpu_s_ += seconds(usage.ru_utime) + seconds(usage.ru_stime);
     const std::lock_guard lock(mutex_);
-    if (status != 0) deaths_[pid] = status;
+    if (ended_.erase(pid) == 0 && status != 0) deaths_[pid] = status;
   }
   all_reaped_ = true;
 }

@@ -12,6 +12,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -39,8 +40,8 @@ class ProcessGroup {
     while (zygotes_.size() > 1) zygotes_.pop_back();
   }
 
-  // Does not wait for its death.
-  void end(pid_t pid) const;
+  // Does not wait for its death. That is not kept, since a guest's next fork may get the same id.
+  void end(pid_t pid);
 
   // Does not wait for the deaths, as the destructor does.
   void kill_all();
@@ -51,7 +52,7 @@ class ProcessGroup {
   // Whether this is a living process of ours. Ask before acting on an id that was read from a port.
   bool owns(pid_t pid) const;
 
-  // Its status as from wait(), if it has ended in any other way than by exiting with 0.
+  // Its status as from wait(), if it has ended in any other way than by exiting with 0 or by end().
   std::optional<int> death_of(pid_t pid) const;
 
   // Used by the processes that have ended.
@@ -83,6 +84,7 @@ class ProcessGroup {
   std::vector<std::atomic<uint64_t>> living_ = std::vector<std::atomic<uint64_t>>(kPidLimit / 64);
   mutable std::mutex mutex_;  // guards the rest
   std::vector<pid_t> spawned_;
+  std::set<pid_t> ended_;  // and not yet reaped
   std::map<pid_t, int> deaths_;
 };
 

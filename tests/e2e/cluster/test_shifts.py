@@ -9,13 +9,18 @@ import time
 
 import pytest
 
-from harness import fat_tree, flow_experiment, program, slowlight, wait_until
+from harness import experiment, fat_tree, flow_experiment, program, slowlight, wait_until
 from machines import (BRISK, MS, Machines, assert_whole, await_progress, events, family, kill, loaded,
                       results, shifting, while_alive)
 
 # Two more processes, with a full pipe between them.
 PIPE = "i=0; while :; do i=$((i + 1)); echo $i; done | while read i; do echo $i; sleep 0.0005; done"
 OWN_NAME = ["unshare", "--uts", "sh", "-c", 'hostname "$0" && exec "$@"']
+# Among processes of its own, each new one of which gets the lowest free id.
+FEW_IDS = ["unshare", "--pid", "--mount-proc", "--kill-child", "sh", "-ec", """
+    rewind() { echo 1 >/proc/sys/kernel/ns_last_pid; }
+    rewind; while sleep 0.01; do rewind; done & "$@"
+    """, "sh"]
 KINDS = {
     "strict": {},
     "causal": {"sync": "causal", "switch": {"port_buffer": "30kB"}},
@@ -56,6 +61,15 @@ def test_a_shift_calls_no_roll_and_leaves_no_process_behind(lab):
     wait_until(lambda: sum(len(family(worker.pid)) for worker in workers) <= 32 + 3 * 3)
     logs = [path.read_text() for path in lab.path.glob("process*.log")]
     assert sum(log.count("running partition") for log in logs) == 3
+
+
+def test_a_guest_may_get_the_process_id_of_one_that_has_left(lab):
+    if subprocess.run([*FEW_IDS, "true"], capture_output=True).returncode != 0:
+        pytest.skip("this kernel gives a process no ids of its own")
+    settings = experiment(program("all", "sh", "-c", PIPE), stop="1000s", dilation=1000)
+    output = lab.start(settings, "--local", 2, "--threads", 1, *BRISK, env=shifting(1), prefix=FEW_IDS)
+    while_alive(output, lambda: shifts(output) > 15 or "restoring" in events(output))
+    assert "restoring" not in events(output)
 
 
 @contextlib.contextmanager
