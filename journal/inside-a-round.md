@@ -44,6 +44,9 @@ The standard errors are 0.3 to 0.5 ms. With neither change a round took about 21
 Trades still help against another program on the same machine. The two cases can be told apart afterwards, since the kernel moves a task that waits without making the helper sleep. So trades pause after each futile one, for up to 2 s.
 A wait stops spinning only if the kernel has really given its core to somebody for most of the time. Beside a busy loop, one to four local workers were as fast as before, within a noise of twofold.
 
+**Under a CPU quota the long spin is off.** No yield shows a competitor there. Two workers, of which one only waits, shared a quota of two cores with a busy loop, on a loaded machine.
+With the long spin they took 14.5, 5.4 and 12.4 s, against 6.6, 6.8 and 7.4 s without it, and the loop lost up to a third of its time. A second sitting was lost in its noise: 9.6, 4.6 and 7.6 s, against 6.7, 10.0 and 4.8 s.
+
 ## Losses
 
 There were none. In 500 rounds of 65,536 hosts on 29 machines, with 1.4 MB from each, no datagram was sent again, no buffer overflowed, and 1,405 of TCP's 1,445 repeats were needless probes. Sending all by TCP changed nothing: 82.6 ms against 83.6.

@@ -7,7 +7,7 @@
 namespace slowlight {
 namespace {
 
-constexpr WallDuration kPacedSpinMax = 5ms;
+constexpr WallDuration kBriefSpin = 5ms;
 
 window::Exchange::Spread spread_over(Engine& engine) {
   if (engine.threads() == 1) return {};
@@ -58,7 +58,7 @@ window::Share ExchangeDriver::first_round(const window::Share& share) {
 // A paced run has time to spare.
 void ExchangeDriver::begin_windows(Engine& engine, bool is_paced) {
   mesh_.carrier().keeps_polling(true);
-  engine.keep_awake(is_paced ? kPacedSpinMax : transport::Spinner::kRoundSpinMax);
+  engine.keep_awake(is_paced ? kBriefSpin : std::max(kBriefSpin, transport::Spinner::round_spin_max()));
 }
 
 // A body leaves a whole window before the one that may need it, so that its journey is hidden.

@@ -19,11 +19,20 @@ class Spinner {
  public:
   using Clock = std::chrono::steady_clock;
 
-  // Between two windows. After so long a wait, waking adds little, and the peer may be paused.
-  static constexpr Clock::duration kRoundSpinMax = 200ms;
+  // Between two windows. Under a CPU quota, spinning spends the time of all that share it, and no yield shows
+  // that.
+  static Clock::duration round_spin_max(const CgroupLimits& limits) {
+    return limits.cores_group.empty() ? kRoundSpinMax : kSpinMax;
+  }
+  static Clock::duration round_spin_max() {
+    static const Clock::duration kOwn = round_spin_max(read_cgroup_limits());
+    return kOwn;
+  }
+
+  explicit Spinner(Clock::duration round_max = round_spin_max()) : round_max_(round_max) {}
 
   void allow() { rests_until_ = Clock::time_point::min(); }
-  void awaits_windows(bool does) { spin_max_ = does ? kRoundSpinMax : kSpinMax; }
+  void awaits_windows(bool does) { spin_max_ = does ? round_max_ : kSpinMax; }
 
   // For a wait that began at `start`. Thread-safe.
   bool spin(Clock::time_point start) {
@@ -44,12 +53,14 @@ class Spinner {
   }
 
  private:
-  static constexpr Clock::duration kSpinMax = 2ms;
+  // After so long a wait, waking adds little, and the peer may be paused.
+  static constexpr Clock::duration kSpinMax = 2ms, kRoundSpinMax = 200ms;
   static constexpr Clock::duration kSliceMin = 700us;
   static constexpr Clock::duration kLostMax = 5ms;  // more than a tunnel needs for one round's frames
   static constexpr Clock::duration kRestMax = 200ms;
   static constexpr int kRestPerLoss = 20;
 
+  const Clock::duration round_max_;
   std::atomic<Clock::duration> spin_max_ = kSpinMax;
   std::atomic<Clock::duration> lost_{};  // in yields lately, less the time of those that lost nothing
   std::atomic<Clock::time_point> rests_until_ = Clock::time_point::max();

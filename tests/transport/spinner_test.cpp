@@ -9,13 +9,20 @@ namespace {
 Spinner::Clock::time_point later() { return Spinner::Clock::now() + 60s; }
 
 TEST(Spinner, only_a_wait_between_windows_spins_through_a_slow_round) {
-  Spinner spinner;
+  Spinner spinner(Spinner::round_spin_max({}));
   spinner.allow();
   EXPECT_FALSE(spinner.spin(Spinner::Clock::now() - 3ms));
   spinner.awaits_windows(true);
   EXPECT_FALSE(spinner.spin(Spinner::Clock::now() - 1s));
   EXPECT_TRUE(std::ranges::any_of(std::array{1, 2, 3},
                                   [&](int) { return spinner.spin(Spinner::Clock::now() - 3ms); }));
+}
+
+TEST(Spinner, it_does_not_spend_a_cpu_quota_on_a_slow_round) {
+  Spinner spinner(Spinner::round_spin_max({.cores = 2, .cores_group = "/sys/fs/cgroup/job"}));
+  spinner.allow();
+  spinner.awaits_windows(true);
+  EXPECT_FALSE(spinner.spin(Spinner::Clock::now() - 3ms));
 }
 
 TEST(Spinner, it_rests_for_a_competitor_but_not_for_a_tunnel_or_a_hypervisor) {
