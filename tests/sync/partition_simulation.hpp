@@ -168,6 +168,8 @@ class Simulation {
       if (shift && results[0].ending == Ending::kNone) {
         for (PartitionId id = 0; id < runs.size(); ++id)
           EXPECT_EQ(runs[id]->plan().elements, shift->placement.elements_of(id));
+        for (const PartitionId id : team)
+          EXPECT_EQ(runs[id]->plan().placement.owners, shift->placement.among_team().owners);
         has_same_team = team == std::exchange(placement, shift->placement).team();
         if (!has_same_team) outcome_.seen.insert("another team");
         first = team.front();
