@@ -195,5 +195,5 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Where the documents disagreed](conflicts-in-the-manual.md)
 - [Scenarios: fault rules, backgrounds, includes and named switches](scenarios.md)
 - [The targets of 0efd1d1c](targets-of-model-7.md)
-- [The speed of model 11](speed-of-model-11.md), [that of model 12](speed-of-model-12.md)
+- [The speed of model 11](speed-of-model-11.md), [that of model 12](speed-of-model-12.md), [that of model 13](speed-of-model-13.md)
 - [The bugs and checks of abcc1e7c](targets-of-model-10.md)
