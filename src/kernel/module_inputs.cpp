@@ -16,6 +16,11 @@ namespace {
 
 bool is_makefile(const Path& file) { return file.filename() == "Kbuild" || file.filename() == "Makefile"; }
 
+bool is_script(const Path& file, const Bytes& bytes) {
+  static const std::set<Path> kEndings = {".awk", ".bash", ".mk", ".pl", ".py", ".sh"};
+  return bytes.starts_with("#!") || kEndings.contains(file.extension());
+}
+
 bool has_any(const Bytes& bytes, std::initializer_list<std::string_view> parts) {
   return std::ranges::any_of(parts, [&](std::string_view part) { return bytes.find(part) != bytes.npos; });
 }
@@ -88,9 +93,11 @@ void refuse_outside_objects(const Path& folder, const Path& file, const Bytes& b
 UnlistedReads::UnlistedReads(const std::map<Path, Bytes>& sources, const Path& copy)
     : openings_(inotify_init1(IN_CLOEXEC)) {
   for (const auto& [file, bytes] : sources) {
-    if (!may_read_unlisted(file, bytes)) continue;
-    is_assumed_ |=
-        !is_makefile(file) || inotify_add_watch(openings_.get(), (copy / file).c_str(), IN_OPEN) < 0;
+    if (is_script(file, bytes) || (is_makefile(file) && may_read_unlisted(file, bytes))) {
+      is_assumed_ |= inotify_add_watch(openings_.get(), (copy / file).c_str(), IN_OPEN) < 0;
+    } else {
+      is_assumed_ |= may_read_unlisted(file, bytes);
+    }
   }
 }
 

@@ -20,7 +20,7 @@ std::vector<Path> link_surroundings(const Path& copy, const Path& folder);
 void refuse_outside_objects(const Path& folder, const Path& file, const Bytes& bytes);
 
 // Watches a build in `copy`, for whether it may depend on more than the headers that Linux's build lists.
-// Tests and tools often have Makefiles of their own, which count only if the build opens them.
+// Tests and tools often have Makefiles and scripts, which count only if the build opens them.
 class UnlistedReads {
  public:
   UnlistedReads(const std::map<Path, Bytes>& sources, const Path& copy);
