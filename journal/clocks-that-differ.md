@@ -13,6 +13,11 @@ unrelated origins, and a program that compares them across hosts should not be l
 ## Drawn delays and costs
 
 A distribution is its least value, which takes the place of the fixed one everywhere, and a table of percentiles above that. Tables need no floating point, which the runtime lacks, and are what people measure.
-The NIC's queue and the automatic buffers allow for the 99th percentile. By reasoning alone: the least would starve TCP's small queues, and the greatest would let one rare stall put a whole window there.
+
+The NIC's queue and the automatic buffers allow for the greatest delay. They first allowed for the 99th percentile, lest one rare stall put a whole window in the queue. That was wrong: a link carries hundreds of
+packets during a stall, and none overtakes, so all wait nearly as long as the slowest. With `tx_delay: {min: 1us, p50: 2us, p99: 10us, max: 50us}` the model's TCP got 70 Gb/s and DPDK 51, although a fixed 200 µs left TCP its 98.
+
+Linux's stack did not allow even for a fixed delay: 40 µs left it 40 Gb/s, and 200 µs 10. Raising `nic_queue` alone changed nothing. A byte queue limit grows only when all that it let through has left between two
+interrupts, which a long delay prevents. So the limit now has a floor.
 
 f92a4793 also draws `call_cost`, and has pauses and crashes. They are not in the tree.

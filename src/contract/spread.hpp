@@ -16,7 +16,6 @@ struct Spread {
 
   std::array<Duration, kShares.size()> values{};  // never falling
 
-  Duration p99() const { return values[7]; }
   Duration most() const { return values.back(); }
   bool varies() const { return most() != Duration{}; }
 

@@ -160,8 +160,9 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
   net.rx_delay =
       read_drawn_time(section["rx_delay"].or_default("0ns"), settings.spreads.rx_delay) + bus_delay;
   net.internal_rate = topology.internal_rate();
-  demand.round_trip +=
-      2 * (net.tx_delay + settings.spreads.tx_delay.p99() + net.rx_delay + settings.spreads.rx_delay.p99());
+  // No packet overtakes another, so at a link's rate all wait nearly as long as the slowest.
+  demand.tx_delay = net.tx_delay - bus_delay + settings.spreads.tx_delay.most();
+  demand.round_trip += 2 * (demand.tx_delay + bus_delay + net.rx_delay + settings.spreads.rx_delay.most());
   if (uses_linux(section)) {
     if (settings.uptime < contract::KernelConfig::kBootTime)
       section["uptime"].fail("is {}, but Linux needs 1s to boot.\nRaise it.", section["uptime"].text());
@@ -181,10 +182,11 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
   }
   const Duration boot_time = settings.kernel ? contract::KernelConfig::kBootTime : 0s;
   settings.clock = read_clock_range(section, settings.uptime - boot_time);
-  // Linux refills the queue once in an interrupt.
-  const Duration refill_time = settings.kernel ? settings.kernel->interrupt_delay : 0ns;
+  // Linux refills the queue once in an interrupt, and its limit also counts what is in tx_delay.
+  const Duration queue_time =
+      settings.kernel ? 5 * settings.kernel->interrupt_delay / 2 + demand.tx_delay : 0ns;
   net.nic_queue_bytes =
-      read_buffer(section["nic_queue"], demand.bytes_in(5 * refill_time / 2, 256'000, kHostBufferBytesMax),
+      read_buffer(section["nic_queue"], demand.bytes_in(queue_time, 256'000, kHostBufferBytesMax),
                   topology.mtu(), kHostBufferBytesMax);
   return settings;
 }

@@ -82,12 +82,13 @@ Sysctls raised_limits(const LinkDemand& demand, Duration interrupt_delay) {
   for (const char* path : {"net/core/rmem_max", "net/core/rmem_default"})
     raise(path, {{kLinuxsBuffer, 8 * interrupt_delay}});
   // The byte queue limit takes up to 20 interrupts to open. A receiver whose answers block does not read.
+  const Duration sending_time = 20 * interrupt_delay + 4 * demand.tx_delay;
   for (const char* path : {"net/core/wmem_max", "net/core/wmem_default"})
-    raise(path, {{kLinuxsBuffer, 20 * interrupt_delay}});
+    raise(path, {{kLinuxsBuffer, sending_time}});
   // A writer must still block before its qdisc overflows.
-  const uint64_t scale = (demand.bytes_in(20 * interrupt_delay, 1, kBytesMax) - 1) / kLinuxsBuffer + 1;
+  const uint64_t scale = (demand.bytes_in(sending_time, 1, kBytesMax) - 1) / kLinuxsBuffer + 1;
   if (scale > 1) sysctls.emplace_back("net/core/default_qdisc_scale", fmt::to_string(scale));
-  raise("net/ipv4/tcp_limit_output_bytes", {{1 << 20, 4 * interrupt_delay}});
+  raise("net/ipv4/tcp_limit_output_bytes", {{1 << 20, 4 * interrupt_delay + 2 * demand.tx_delay}});
   // A first window that arrives within one interrupt may never grow.
   const Duration round_trip = demand.round_trip + 2 * interrupt_delay;
   raise("net/ipv4/tcp_rmem", {{4096, 0us}, {131'072, 10us}, {6 << 20, 4 * round_trip}});

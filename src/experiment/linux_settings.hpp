@@ -29,7 +29,8 @@ struct LinuxSettings {
 struct LinkDemand {
   Rate rate;
   Duration round_trip{};
-  Rate host_rate;  // of all of a host's links together
+  Rate host_rate;       // of all of a host's links together
+  Duration tx_delay{};  // the longest, without an RDMA NIC's bus
 
   // What the link carries in that time, within bounds.
   uint64_t bytes_in(Duration time, uint64_t least, uint64_t most) const;

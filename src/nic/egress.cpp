@@ -36,7 +36,7 @@ Egress::Egress(Nic& nic, uint32_t number, Outlet* outlet)
   const HostConfig& config = context_.port.config;
   set_rate(outlet ? config.net.internal_rate : config.link_rates[number]);
   tx_delay_max_ = outlet ? Duration{} : config.net.tx_delay + config.spreads.tx_delay.most();
-  pipeline_bytes_ = outlet ? 0 : bytes_during(config.net.tx_delay + config.spreads.tx_delay.p99(), rate_);
+  pipeline_bytes_ = bytes_during(tx_delay_max_, rate_);
   queue_bytes_max_ = config.net.nic_queue_bytes + 2 * pipeline_bytes_;
   turn_bytes_ = wire_bytes(config.mtu);
   short_bytes_max_ = std::min(config.mtu + pipeline_bytes_, queue_bytes_max_ / 2);

@@ -128,7 +128,7 @@ class Egress {
     return kNever;
   }
 
-  // What the link carries in most tx_delays. A sender needs this much more outstanding to keep it busy.
+  // What the link carries in the longest tx_delay. A sender needs this much more outstanding to keep it busy.
   uint32_t pipeline_bytes() const { return pipeline_bytes_; }
 
   // Packets count when they start to leave.

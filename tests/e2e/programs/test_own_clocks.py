@@ -142,3 +142,13 @@ def test_a_load_with_drawn_delays_completes_alike_on_any_placement(lab, player, 
     assert lab.run(settings, env={**os.environ, "SLOWLIGHT_TEST_WITHOUT": "dozing skipping"}).digest == (
         output.digest)
     slowlight("verify", output.path)
+
+
+@pytest.mark.parametrize("stack", STACKS)
+@pytest.mark.parametrize("delay", ["40us", {"min": "1us", "p50": "2us", "p99": "10us", "max": "50us"}])
+def test_a_tx_delay_does_not_cap_the_rate(lab, stack, delay):
+    output = lab.run(pair(program(1, "iperf3", "-s", "-1"),
+                          program(0, "iperf3", "-c", "h1", "-n", "60M", start="1ms"),
+                          host={"stack": stack, "tx_delay": delay},
+                          measure={"goodput": 1, "goodput_by": "pair", "interval": "1ms"}))
+    assert max(float(row["gbps"]) for row in output.table("goodput.csv")) > 97

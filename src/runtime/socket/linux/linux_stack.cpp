@@ -81,6 +81,23 @@ void configure_ipv6(const char* interface) {
   set("accept_ra", "0");
 }
 
+// A byte queue limit opens when its queue has run dry, which it never sees behind a long tx_delay.
+void open_queue_limits(const HostConfig& host, uint32_t nic, Duration interrupt_delay) {
+  const Duration delay = host.net.tx_delay + host.spreads.tx_delay.most();
+  if (delay == Duration{}) return;
+  const int64_t bytes = (delay + std::min(delay, 2 * interrupt_delay)) / host.link_rates[nic].time_for(1);
+  char value[16] = {};
+  (Text() << std::min<int64_t>(bytes, host.net.nic_queue_bytes)).view().copy(value, sizeof value - 1);
+  for (uint32_t queue = 0; queue < LIBRARY_QUEUES; ++queue) {
+    char path[80] = {};
+    (Text() << "/sys/class/net/" << kInterfaceNames[nic] << "/queues/tx-" << queue
+            << "/byte_queue_limits/limit_min")
+        .view()
+        .copy(path, sizeof path - 1);
+    write_setting({path, value});
+  }
+}
+
 std::string_view take_word(std::string_view& text, std::string_view between) {
   text.remove_prefix(std::min(text.find_first_not_of(between), text.size()));
   const std::string_view word(text.data(), std::min(text.find_first_of(between), text.size()));
@@ -174,6 +191,8 @@ void start_linux_stack(nic::Nic& nic, const KernelConfig& config) {
   if (link::port().config.has_ipv6) std::ranges::for_each(kIpv6Settings, write_setting);
   for (const KernelConfig::Write& setting : config.writes) write_setting(setting);
   bring_up_interfaces();
+  for (uint32_t index = 0; index < link::port().config.nics; ++index)
+    open_queue_limits(link::port().config, index, config.interrupt_delay);
   check_settings(config);
   library().finish_booting();
 }
