@@ -13,9 +13,9 @@ namespace slowlight::runtime {
   const Duration gap = calls_ == 0 ? cost : time - last_at_;
   const bool is_pair = before != Read::kNone && (before == Read::kCounter) != (last_ == Read::kCounter) &&
                        gap <= (kCallsInPairMax + 1) * cost;
-  // Whole microseconds would tell a real machine nothing of a shorter one. UCX makes its ids of such pairs.
   const bool is_coarse = first_ == Read::kTimeOfDay || second_ == Read::kTimeOfDay;
-  const uint64_t least = (is_coarse ? 16 : 1) * kSliceInstructions;
+  // Nobody times a short computation in whole microseconds and with calls amid the reads. UCX makes ids so.
+  const uint64_t least = (is_coarse && gap_ > cost ? 16 : 1) * kSliceInstructions;
   const bool has_stalled =
       thread.stalled_instructions >= least && thread.stalled_at >= paired_at_ && thread.stalled_at <= time;
   if (has_pair_ && !has_computed_ && has_stalled) {
