@@ -69,3 +69,7 @@ The shares are from one sampled profile each.
 - The experts and `rdma` would need a NIC at half of its present cost, and web search one at a fifth. At 100 Gb/s a NIC has only a few packets in a visit, so entering the loop and prefetching count as much as the packets.
 - **NSCC has the most room.** Its law hears of every packet and acknowledgement, so it is never idle, and takes 1,776 instructions a packet.
   Its frames stay: with its stamp a data packet needs 128 bits, and a descriptor has about 108. A stamp of 32 bits would be wrong for a packet that waits 4.3 ms.
+
+## Copies are not idle unless they ask
+
+A copy of `dcqcn.c` whose `send` counted bytes, and which kept the line that idles it, gave wrong numbers with no sign. So that line is now compiled only for the built-in law, or if the copy defines a name.

@@ -85,7 +85,7 @@ Those of 32 cores are single runs of [a build with counters](bands.md).
 | The narrow step | 4 | **Missed:** 2.12 to 2.37. Free NICs would give 3.4. |
 | Sprayed NSCC; the experts | 2.5 | **Missed:** 1.56 to 1.60; 2.11 to 2.47 |
 | `rdma`; `rdma-polling` | 2.5 | **Missed:** 1.95 to 1.98; 1.73 to 1.81, where free NICs would give 2.3 |
-| An own transport | 1.8 | Met with today's `dcqcn.c`: 2.11 to 2.30. A law that is never idle gets 1.47 to 1.57. |
+| An own transport | 1.8 | **Missed** by default: 1.47 to 1.57. A law that declares itself idle gets 2.11 to 2.30. |
 | Web search over RDMA; `rdma-rpcs` | 1.8; 1.5 | **Missed:** 1.27 to 1.39; 1.15 to 1.21, where free NICs would give 1.45 |
 | `rdma-fresh` | 1.1 | 1.08 to 1.10 |
 | The reference | 1.1 | **Missed:** 0.84 and 0.95 |

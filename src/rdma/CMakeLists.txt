@@ -21,6 +21,7 @@ foreach(name dcqcn hpcc swift nscc)
     COMPILE_DEFINITIONS "transport=${name}_transport;${direct_calls}"
     INCLUDE_DIRECTORIES ${PROJECT_SOURCE_DIR}/guests/hpcc SKIP_UNITY_BUILD_INCLUSION ON)
 endforeach()
+set_property(SOURCE dcqcn.c APPEND PROPERTY COMPILE_DEFINITIONS DCQCN_SEND_IDLES)
 
 # They are C and the NIC is C++. So the two are optimized together, into one ordinary object.
 set(objects $<TARGET_OBJECTS:rdma_parts>)

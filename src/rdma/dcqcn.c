@@ -112,12 +112,13 @@ static int64_t next_timer(const struct state* f) {
   return f->decrease_at < f->increase_at ? f->decrease_at : f->increase_at;
 }
 
-// This is NOT called for most packets, because of its last line, which is there for speed alone. It holds
-// while only another hook or next_timer() can change the rate. Delete it from a copy that counts or logs
-// packets, adds a timer, or lets the rate depend on anything else.
 static void on_send(const struct law_event* e) {
   set_rate(e);
+  // For speed alone, this skips most calls. Define it in a copy only if nothing but another hook or
+  // next_timer() can change the rate, and no packet need be counted here.
+#ifdef DCQCN_SEND_IDLES
   e->flow->send_idle_until = next_timer(e->state);
+#endif
 }
 
 static const struct law law = {.delivery = LAW_ROCE,
