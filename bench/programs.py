@@ -61,7 +61,7 @@ CASES = {
     "quic": pairs(16, ["gtlsserver", "-q", "-d", "www", "{address}", "4433", "www/key", "www/cert"],
                   ["gtlsclient", "-q", "--exit-on-all-streams-close", "PEER", "4433", "https://PEER/4MB"],
                   stop="100ms", show=["www/key"]),
-    "python": pairs(8, ["./echo.py"], ["./echo.py", "PEER", "2000"], stop="200ms"),
+    "python": pairs(8, ["./async_echo.py"], ["./async_echo.py", "PEER", "2000"], stop="200ms"),
     "usrsctp": {"programs": [{"run": ["sctp", "{index}", "{flows}"]}], "stop": "20s",
                 "traffic": {"sizes": "websearch", "load": 0.5, "duration": "5ms"}},
     "mpi": {"programs": [{"run": ["mpi", "0-31", "mpirun", "./all_reduce"]}], "stop": "1s",

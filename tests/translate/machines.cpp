@@ -210,7 +210,8 @@ RealSignal TranslatedMachine::run_past_notes(CpuState& cpu, bool is_step) {
     if (reinterpret_cast<const char*>(registers[REG_RIP]) != test_on_note) return signal;
     note = reinterpret_cast<const translation::Note*>(translation::kCacheAddress + registers[REG_R11]);
     ++notes_;
-    registers[REG_RIP] = static_cast<greg_t>(translation::kCacheAddress + note->resume);
+    const uint64_t resume = translation::kCacheAddress + note->resume;
+    registers[REG_RIP] = static_cast<greg_t>(resume);
     if (notes_accesses_) continue;
     state.count = std::exchange(registers[REG_R10], state.r10);
     registers[REG_R11] = static_cast<greg_t>(state.r11);
