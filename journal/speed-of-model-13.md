@@ -39,3 +39,35 @@ These ran on f023c6bb alone:
 | | GB at the coordinator; of disk | 0.04; 1.45 in all three | | 2 at the coordinator: met |
 
 All nine runs of `scaling.py` verified, with digest 4b4f0bee47d6. Of the causal 2.13 ms, 1.65 is compute, 0.34 imbalance and 0.08 exchange. So sixteen workers' compute alone is 1.15 times one worker's whole time.
+
+## 06a8cc79 against 66127a4c (model 12)
+
+This was another sitting. The cores waited 12, 4 and 1 s in 66127a4c's rounds, and 6, 1 and 11 s in 06a8cc79's. Each build's Linux was built beforehand.
+
+| Case | | 66127a4c | 06a8cc79 | New over old, by medians |
+|---|---|---|---|---|
+| `reference-10ms`, twice a round | Seconds | 10.1, 9.8; 9.8, 9.3; 9.3, 9.2 | 10.2, 11.3; 10.1, 9.7; 10.8, 12.2 | **1.10: slower** |
+| | Core-µs a packet | 4.20, 4.08; 4.04, 3.88; 3.84, 3.87 | 4.05, 4.16; 3.88, 3.76; 4.23, 4.48 | 1.04 |
+| | Digest | dd6c9b87 | the same | |
+| `training-25ms` | Seconds | 31.2; 28.4; 28.0 | 16.7; 14.6; 17.2 | **0.59** |
+| | Core-µs a packet | 2.44; 2.24; 2.22 | 1.33; 1.20; 1.41 | 0.59 |
+| | Seconds of `verify` | 1.8; 1.8; 1.8 | 1.4; 1.2; 1.4 | 0.78 |
+| | GB | 2.02 to 2.05 | 2.19 to 2.20 | 1.07 |
+| | Digest | bdc6f354 | the same | |
+| `linux-10ms` | Seconds | 76.6; 57.7; 58.4 | 52.6; 48.4; 55.6 | 0.90 |
+| | Core-µs a packet | 27.61; 24.19; 24.66 | 19.81; 18.53; 20.53 | 0.80 |
+| | GB | 28.95; 28.48; 28.39 | 25.44; 24.71; 25.83 | 0.89 |
+| | Digest | 22efbc99 | 8fd0aed1 | |
+
+Linux's digest was expected to move, since its log lost a line about the image's size. The two runs' tables were not compared here.
+
+## The reference is slower, and the cause is not known
+
+It was slower than model 12 in every round: 1.08, 1.04 and 1.24 times. It is not fixed, and no commit between the two was timed or profiled.
+
+- More work on the hot path is an unlikely cause. In the calmest round the new build used 4% less CPU, and still took 4% longer. By medians it keeps 25.3 cores busy, where model 12 keeps 26.8.
+- It seems to suffer more from other tenants. With waits of 1, 2, 3, 6, 11 and 22 s in a round, its two runs averaged 9.9, 10.6, 11.3, 10.8, 11.5 and 13.3 s. Model 12 went from 9.3 to 10.0 s between waits of 1 and 12 s.
+  But a wait is that of a whole round, and may have fallen in another case.
+- So the first suspect is 9c315942's `TradeRule`, which stops threads from trading cores with an overdue task for up to 2 s. The second is f3f71ca5's `kQuickHandOverNs`, which applies here and [was not timed on dense runs](sparse-runs.md).
+
+The next step is to time `reference-10ms` on a quiet machine with each of the two taken out.
