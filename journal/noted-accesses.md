@@ -51,6 +51,11 @@ so such threads stay at three to six times the release's time. Each handover of 
 
 `[[gnu::flatten]]` on the handler of notes reached the whole executor through the end of a trial. The link then took minutes, and once did not end.
 
+**Looking ahead first gave one experiment several digests.** The record check found it in one of 359 cases: verbs from three threads on four counted cores, where one post came a picosecond late.
+A thread that is woken in vain twice makes its waker give way, which takes that picosecond. During an event the waker was taken to be the current thread, and that is whichever last waited, so a wait did leave a trace.
+On cores an event now has no waker. Four seeds in 24 of that experiment had differed. Now 85 seeds agree under three kinds of horizon, and the eight that were also run by single steps agree with those.
+Wrong guesses were the rounds that a spin leaves out, and the deadlines that are not paid.
+
 ## What is left
 
 Processes that share a mapping get no look, since a trial would need a change of real process. Nor do hosts with niceness, whose times round. A trial ends at any call, even a read of the clock.

@@ -63,6 +63,7 @@ The machines were noisy, and each figure is of one or two runs: see [the calm ma
 | Jitter averages out | **Missed.** Working ahead hides the exchange, but adds a fifth to the compute: 1.05, 0.97 and 0.89 times the speed on 8, 15 and 29 machines. A run uses it only where it wins. |
 | No gap at epochs and checkpoints | 2 to 5% in full epochs, and 6 to 15% over short runs |
 | Three links an exchange by planes, or two while cores pause | Met: 2.99, and 1.98 to 2.00 in the step's first 12 ms at full size |
+| The reference on 16 local workers takes 1.4 times one worker's time under causal sync, and 2.0 under strict | **Missed** at 1.48, and met at 1.91 |
 | A crossing costs half | **Missed:** 0.77 |
 | Dealt racks | Built. Three pairs gave 0.86, 1.68 and 1.15, so the gain is not shown. |
 | A slow link or disk beside a spare costs 15% | [Met on four workers](nobody-waits.md) by model 12, in single runs: 0.91 for 10 Mb/s, 1.11 for flapping, and 0.93 to 1.00 for slow syncs. Sixteen were not timed. |
@@ -76,19 +77,19 @@ The machines were noisy, and each figure is of one or two runs: see [the calm ma
 ## The engine
 
 Gains are over abcc1e7c. Those of one core are in CPU time, with three seeds on a busy machine: see [idle laws](idle-laws.md), which also has the floor that the other parts set.
-Those of 32 cores are single runs of [a build with counters](bands.md).
+Those of 32 cores are single runs of [a build with counters](bands.md), but for the first 25 ms and the reference, which are [medians of builds from commits](speed-of-model-13.md).
 
 | Case | Target | Gain |
 |---|---|---|
 | The whole step on 32 cores | 3, with 85% busy | **Not shown.** It takes 271 s and is 80% busy, but abcc1e7c was not run. A tenth of it gains 2.8. |
-| Its first 25 ms | 4 | 3.9 |
+| Its first 25 ms | 4 | Met: 4.1, and 3.3 in the worst round |
 | The narrow step | 4 | **Missed:** 2.12 to 2.37. Free NICs would give 3.4. |
 | Sprayed NSCC; the experts | 2.5 | **Missed:** 1.56 to 1.60; 2.11 to 2.47 |
 | `rdma`; `rdma-polling` | 2.5 | **Missed:** 1.95 to 1.98; 1.73 to 1.81, where free NICs would give 2.3 |
 | An own transport | 1.8 | **Missed** by default: 1.47 to 1.57. A law that declares itself idle gets 2.11 to 2.30. |
 | Web search over RDMA; `rdma-rpcs` | 1.8; 1.5 | **Missed:** 1.27 to 1.39; 1.15 to 1.21, where free NICs would give 1.45 |
 | `rdma-fresh` | 1.1 | 1.08 to 1.10 |
-| The reference | 1.1 | **Missed:** 0.84 and 0.95 |
+| The reference | 1.1 | **Missed:** 0.98. **It is 10% slower than model 12,** in every round, and the cause is not known. The suspects are 9c315942's rule for trading cores and f3f71ca5. |
 | htsim; HPCC's ns-3 | 15; 30 | Met: 38 to 50. ns-3 was not run. |
 | 131,072 NICs | 15 minutes and 32 GB | Met: 492 s and 28.4 GB |
 
@@ -100,9 +101,9 @@ Against abcc1e7c, on a few cores of a busy machine, and not on 4,096 hosts. Equa
 
 | Target | Result |
 |---|---|
-| `linux-10ms`: twice as fast, in 0.65 of the memory | **[Missed](cheaper-kernel-hosts.md):** 1.35 and 1.03, in 0.87. Kernels that share processes would gain 1.21 more, before the cost of confining them. |
+| `linux-10ms`: twice as fast, in 0.65 of the memory | **[Missed](cheaper-kernel-hosts.md):** 1.35 and 1.03, in 0.87. On 4,096 hosts and 32 quiet cores it is 1.11 times as fast as model 12. Kernels that share processes would gain 1.21 more, before the cost of confining them. |
 | HomaModule: twice as fast, in half; the whole 100 ms runs | **Missed:** 1.38 and 1.27, in 0.61. The whole would take 109 GB by proportion, and was not run. |
-| Go, three times | Met: 4.2 |
+| Go, three times | Met: 4.2, and 6.5 on 32 quiet cores |
 | Rings on counted cores take at most 1.5 times the release's time | Met for a token ring: 1.44, from 50. **Missed** for a pipeline of rings, at 2.9, and two threads that sort, at 5.7. |
 | Spinning mutilate costs at most three times blocking | Met: 1.4, from 11.5. The 75 was not reproduced. eRPC and testpmd were not profiled. |
 | Open MPI's start: 2.5 times, in 0.4 of the memory | [3.0 times, by the launcher](starting-mpi.md), in one pair against model 12. The memory is **missed,** since UCX itself writes most of it. |
@@ -125,7 +126,7 @@ Each figure is of one run on shared cores: see [waves](waves-and-silence.md), [l
 | 65,536 hosts spend 6 s outside the epochs | **Missed.** On one busy machine the set-up takes 2 s, and the end 7.5 to 11, for 19. |
 | A sweep of 2,000 tiny runs takes 0.7 GB, and starts again at once | **Missed:** 0.72 to 0.84 GB by proportion. A hundred start again in 1.7 s, for 2.9. |
 | A job shows its progress | Met |
-| 100 million flows: the first commit in 10 s, and 2 GB at the coordinator | [10.8 s beside a load of 37](lists-made-as-read.md), with 1.4 GB of disk. The coordinator had 0.04 GB then, and 0.67 after the rows of 72 million unplayed flows. No such run was played to its end. |
+| 100 million flows: the first commit in 10 s, and 2 GB at the coordinator | [7.5 s on a quiet machine](lists-made-as-read.md), with 1.4 GB of disk. The coordinator had 0.04 GB then, and 0.67 after the rows of 72 million unplayed flows. No such run was played to its end. |
 | Workers draw flows as they come due, and make the rows; records describe themselves | **Not built** |
 | A wave, a power cut and a partition on 64 separate machines | Met, once: six recoveries, and the undisturbed digest. There was no standby. |
 
@@ -181,6 +182,23 @@ The changed fault tests had a second reader. These are less strict than they wer
 - The test that replaces `auto-stays-on-the-weak-machine` does not drain the strong machine first.
 - `test_loads.py` strikes guests with `--no-rebalance`, and so not amid shifts.
 
+### Of model 13
+
+Models that did not write them read most of the changes up to f023c6bb, and tried them, in over 2,500 runs. They found these, which are fixed:
+
+- A skipped loop's doubles ignored its rounding mode. A long or drawn `tx_delay` capped the rate. A stale kernel module ran, in two ways. An own law's idle time hid its hooks.
+- After shifts, a reused process id caused a needless recovery. Parts of a made list did not join. `plan` misread samples with workers that sat out. Spinning used up a CPU quota.
+- Counted threads that look ahead gave [several digests](noted-accesses.md#what-failed).
+
+The record check struck 359 cases on builds up to 0ca09491, mostly of 18 or 24 hosts, with 5,467 shifts and 48 takeovers. Apart from the last item above it held for B1–6, T1–3, T6, T10, F1–3, F5, F9–15, F18, F23–26, Y4–8, Y10 and Y11.
+**No independent test** has tried those fixes themselves, the narrower rule on `rdtsc`, or idling as a choice for copies of `dcqcn.c`.
+On ccab9a6a, 491 of the 503 listed cases are right. Four demand what was replaced, and seven need an earlier build. `goodput-depends-on-placement` ran out of time on a busy machine.
+
+The changed fault tests had a second reader. `cost_model_test` no longer pins an absolute prediction, and `form_keeper_test` draws 24 seeds for 16 to reach its coverage. The four tests above are still less strict.
+
+With five to seven runnable threads for each core, four fault tests failed, and were not changed. In two, a worker was left out as slow. In one, a robbed machine could not be told from the others.
+In the last, `status` showed the summary's older commit while a deleted `committed/` was being rebuilt.
+
 ## Noticed and left alone
 
 - **Ideals** ignore `rate` faults, which show as slowdown. `host.rdma` adds its stated delays, so variants must agree on it. Where a detour is quicker than the paths of fewest hops, a `down` fault lowers the ideal.
@@ -202,9 +220,11 @@ The changed fault tests had a second reader. These are less strict than they wer
 - **Sweeps.** Damage in place to a shared input hits all runs. `verify` and `pack` name it, but starting the sweep again does not.
 - **DPDK and verbs.** The port has no timestamps or `rte_flow`, and only DPDK 22.11 was tried. TAS and its application, spinning on counted cores, cost about 1,400 core-seconds for a host's second.
   Unreliable connections have no congestion control under `hpcc`, `swift` and `nscc`. A statically linked verbs program gets neither the extended verbs nor the names of refusals. No load of `tests/faults` has DPDK or own switches.
-- **IPv6.** The bundled players use IPv4. There are no link-local addresses, and extension headers other than the fragment's are carried unread.
+- **IPv6.** The bundled players use IPv4, yet `sctp`'s times move by 0.5% with `host.ipv6`, unexplained. There are no link-local addresses, and extension headers other than the fragment's are carried unread.
 - **Dear hosts.** Counted hosts do not skip a loop that sets a `timerfd`. Processes that share a mapping, and threads with niceness, are still about 100 times slower on counted cores. gdb cannot read a payload's page that Linux's stack has only noted.
   Open MPI's polling over TCP is not skipped, nor the 400 ms loop with which conda's MPI libraries start. A graph of waits is still a real file.
+  A counted CPU skips no loop if `call_cost` is below 1 ns. A module's build can read files unnoticed through a tool that it compiles. If the first host that `mpi` lists does not run it, nothing starts and nothing says so.
+  `verify` passes some edits of `job_flows.csv` whose hash is forged too, as it did.
 - **Own switches.** CONGA and ConWeave know a path by its first link only, and the backpressure example does not pause NICs.
 
 ## Remainders without a script

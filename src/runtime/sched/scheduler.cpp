@@ -143,6 +143,12 @@ void leave_for_dispatch(void** saved) {
 
 bool toss(Host& host) { return host.luck.below(2) != 0; }
 
+// On cores an event has no waker: the current thread is then only the last that happened to wait.
+[[gnu::noinline]] void may_give_way(Host& host, Thread* waker) {
+  if ((host.cores ? is_acting(waker) : waker && !waker->blocked) && toss(host))
+    waker->gives_way = waker->attention = true;
+}
+
 // Puts a woken thread anywhere among those that were woken at this instant.
 [[gnu::noinline]] void line_up(Host& host, Thread& thread) {
   constexpr uint64_t kRivalsMax = 256;  // or a broadcast would cost the square of its waiters
@@ -211,9 +217,8 @@ void make_runnable(Thread& thread) {
 [[gnu::hot]] void wake(Thread& thread, Wake reason) {
   if (!thread.blocked) return;
   Host& host = this_host();
-  Thread* waker = current.thread;
   const bool again = std::exchange(thread.woke_in_vain, reason == Wake::kReady) && reason == Wake::kReady;
-  if (again && waker && !waker->blocked && toss(host)) waker->gives_way = waker->attention = true;
+  if (again) may_give_way(host, current.thread);
   thread.blocked = false;
   thread.woken_by = reason;
   thread.waited_at = host.core.now();

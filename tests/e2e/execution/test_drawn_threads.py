@@ -191,3 +191,27 @@ def test_a_flag_that_is_set_once_is_seen_at_its_time_by_one_that_waits_and_one_t
           time = ns(CLOCK_MONOTONIC), mapped[3 + mapped[0]] = time;""", report)
     assert work + 20 <= waited <= work + 60
     assert work - 60 <= missed <= work + 10 and work - 10 <= seen <= work + 60
+
+
+WOKEN_IN_VAIN = """static void* work(void* socket) {
+    for (int i = 0; i < 100; ++i) {
+      for (volatile int k = 0; k < 3000 + gettid() % 7 * 100;) for (int j = 0; j < 500; ++j) ++k;
+      sendto((long)socket, &i, 4, 0, &peer, sizeof peer);
+    }
+    return 0; }
+    static void* watch(void* socket) {
+      const int set = epoll_create(1);
+      struct epoll_event event = {EPOLLIN | EPOLLET};
+      epoll_ctl(set, EPOLL_CTL_ADD, (long)socket, &event);
+      for (;;) epoll_wait(set, &event, 1, -1); }"""
+
+
+def test_an_arrival_makes_no_bystander_give_way(lab):
+    """Which thread is the current one during an event depends on the waits that were spared."""
+    build(lab, """peer = (struct sockaddr_in){AF_INET, htons(9), {inet_addr(getenv("PEER"))}};
+        pthread_t threads[4];
+        for (int i = 0; i < 4; ++i) pthread_create(threads + i, 0, i ? work : watch, (void*)(long)fd);
+        for (int i = 1; i < 4; ++i) pthread_join(threads[i], 0);
+        puts("done");""", "-O2", SHARED + "\n" + WOKEN_IN_VAIN)
+    programs = (program(index, "./poll", env={"PEER": f"198.18.0.{2 - index}"}) for index in (0, 1))
+    check_everywhere(lab, experiment(*programs, host={"cpu": "counted", "cores": 4}), with_kill=False)
