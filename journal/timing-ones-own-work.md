@@ -23,7 +23,8 @@ Counting for the whole process would let one library's loop of reads hide anothe
 
 The third stopped one Open MPI rank in 64. UCX makes each id from `gettimeofday` and `rdtsc`, and two of them had a short computation between them.
 A real machine could not find a rate to 0.3% in whole microseconds across under a million instructions, so such a computation no longer counts
-if a call also parts the first pair, as `gettid` does there. Without that condition a short, plain calibration passed with a wrong rate.
+if a call also parts a pair, as `gettid` does there. Without that condition a short, plain calibration passed with a wrong rate.
+Open MPI's event loop, which polls between `rdtsc` and `clock_gettime`, met the rule too, so this holds for every clock.
 
 A program that brackets long work in this way and never divides is stopped too. Computations of under 131,072 instructions may pass unseen; a real machine would measure those poorly as well.
 

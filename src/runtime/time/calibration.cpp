@@ -13,19 +13,18 @@ namespace slowlight::runtime {
   const Duration gap = calls_ == 0 ? cost : time - last_at_;
   const bool is_pair = before != Read::kNone && (before == Read::kCounter) != (last_ == Read::kCounter) &&
                        gap <= (kCallsInPairMax + 1) * cost;
-  const bool is_coarse = first_ == Read::kTimeOfDay || second_ == Read::kTimeOfDay;
-  // Nobody times a short computation in whole microseconds and with calls amid the reads. UCX makes ids so.
-  const uint64_t least = (is_coarse && gap_ > cost ? 16 : 1) * kSliceInstructions;
-  const bool has_stalled =
-      thread.stalled_instructions >= least && thread.stalled_at >= paired_at_ && thread.stalled_at <= time;
+  const bool has_stalled = thread.stalled_instructions >= kSliceInstructions &&
+                           thread.stalled_at >= paired_at_ && thread.stalled_at <= time;
   if (has_pair_ && !has_computed_ && has_stalled) {
     has_computed_ = true;
+    was_long_ = thread.stalled_instructions >= 16 * kSliceInstructions;
     return;
   }
-  if (std::exchange(has_computed_, false) && is_pair) {
+  // Nobody times a short computation with calls amid the reads. UCX's ids and Open MPI's event loop look so.
+  if (std::exchange(has_computed_, false) && is_pair && (was_long_ || std::max(gap_, gap) <= cost)) {
     const bool is_nested = (first_ == Read::kCounter) == (last_ == Read::kCounter);
     Duration error = is_nested ? gap_ + gap : std::chrono::abs(gap_ - gap);
-    if (is_coarse) error += 1us;
+    if (first_ == Read::kTimeOfDay || second_ == Read::kTimeOfDay) error += 1us;
     if (time - paired_at_ < kPrecision * error) {
       fail_host(
           "a thread timed a computation by both rdtsc and a clock. Computation takes no time, so it would "

@@ -59,6 +59,7 @@ class CalibrationWatch {
   uint8_t calls_ = 0;          // since then
   bool has_pair_ = false;      // of reads of both kinds in a row, since which there was at most one more
   bool has_computed_ = false;  // and then made that one
+  bool was_long_ = false;      // that computation
   Read first_ = Read::kNone, second_ = Read::kNone;
   VirtualTime last_at_, paired_at_;
   Duration gap_{};            // between the pair's reads

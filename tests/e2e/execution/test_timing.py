@@ -45,8 +45,9 @@ def test_an_instruction_that_stamps_events_is_not_suspected(lab, steps, status):
     lab.run(calibrating([steps]), status=status)
 
 
-@pytest.mark.parametrize("steps, status", [("tprbtpr", 0), ("tprwtpr", 1), ("trbtr", 1), ("crbrc", 1)])
-def test_nor_is_a_computation_too_short_for_the_time_of_day(lab, steps, status):
+@pytest.mark.parametrize("steps, status", [("tprbtpr", 0), ("tprwtpr", 1), ("trbtr", 1), ("rpcbcr", 0),
+                                           ("crbrpc", 0), ("crbrc", 1)])
+def test_nor_is_a_computation_that_is_short_between_parted_reads(lab, steps, status):
     lab.run(calibrating([steps]), status=status)
 
 
