@@ -80,6 +80,8 @@ int run_job(const std::vector<std::string>& hosts, char* const* command) {
   std::array<char, 64> name{};
   must(gethostname(name.data(), name.size() - 1), "gethostname");
   if (std::ranges::find(hosts, name.data()) == hosts.end()) return 0;
+  // The first cannot end before it has dismissed this host, so it is still there.
+  if (hosts.front() != name.data()) greet(hosts.front());
   const int listener = listen_for_commands();
   describe_cluster(hosts);
   limit_descriptors(hosts.size());

@@ -22,6 +22,25 @@ namespace {
 constexpr Nanos kPatience = 10'000'000'000;  // for a host to start
 constexpr int kKilled = 128;                 // plus the signal, as in a shell
 
+constexpr std::string_view kGreeting = "\n";
+
+sigset_t only(int signal) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, signal);
+  return signals;
+}
+
+bool is_ended_within(Nanos pause) {
+  const sigset_t end = only(SIGTERM);
+  const timespec span = timespec_of(pause);
+  sigset_t before;
+  must(sigprocmask(SIG_BLOCK, &end, &before), "sigprocmask");
+  const bool is_ended = sigtimedwait(&end, nullptr, &span) == SIGTERM;
+  must(sigprocmask(SIG_SETMASK, &before, nullptr), "sigprocmask");
+  return is_ended;
+}
+
 int connect_to(const std::string& host) {
   const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
@@ -33,11 +52,10 @@ int connect_to(const std::string& host) {
       freeaddrinfo(found);
       return link;
     }
-    if (errno != ECONNREFUSED || pause > kPatience)
-      die("cannot reach mpi on %s: %s. Each of the job's hosts must run it", host.c_str(), strerror(errno));
+    const int error = errno;
     close(link);
-    const timespec span = timespec_of(pause);
-    nanosleep(&span, nullptr);
+    if (error != ECONNREFUSED || pause > kPatience || is_ended_within(pause))
+      die("cannot reach mpi on %s: %s. Each of the job's hosts must run it", host.c_str(), strerror(error));
   }
 }
 
@@ -56,13 +74,6 @@ int send_request(const std::string& host, const std::string& command) {
   return link;
 }
 
-sigset_t child_signal() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGCHLD);
-  return signals;
-}
-
 }  // namespace
 
 uint16_t port() {
@@ -75,7 +86,7 @@ uint16_t port() {
 }
 
 int listen_for_commands() {
-  const sigset_t signals = child_signal();
+  const sigset_t signals = only(SIGCHLD);
   must(sigprocmask(SIG_BLOCK, &signals, nullptr), "sigprocmask");
   const int listener = must(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket");
   const int on = 1;
@@ -102,7 +113,7 @@ pid_t spawn(char* const* argv) {
 }
 
 int serve_commands(int listener, pid_t child) {
-  const sigset_t signals = child_signal();
+  const sigset_t signals = only(SIGCHLD);
   const int ends = must(signalfd(-1, &signals, SFD_CLOEXEC), "signalfd");
   std::map<pid_t, int> askers;
   for (;;) {
@@ -112,6 +123,10 @@ int serve_commands(int listener, pid_t child) {
       const int link = must(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC), "accept");
       std::string shell = "/bin/sh", option = "-c", command = read_all(link);
       if (command.empty()) return 0;
+      if (command == kGreeting) {
+        close(link);
+        continue;
+      }
       askers[spawn(std::array<char*, 4>{shell.data(), option.data(), command.data()}.data())] = link;
     }
     if (ready[1].revents == 0) continue;
@@ -132,6 +147,8 @@ int run_on(const std::string& host, const std::string& command) {
   const std::string answer = read_all(send_request(host, command));
   return answer.empty() ? 0 : static_cast<uint8_t>(answer[0]);  // none if the job has ended
 }
+
+void greet(const std::string& host) { close(send_request(host, std::string(kGreeting))); }
 
 void dismiss(const std::string& host) { close(send_request(host, "")); }
 

@@ -25,6 +25,9 @@ pid_t spawn(char* const* argv);
 // Returns the exit status. Waits for a host that has yet to start.
 int run_on(const std::string& host, const std::string& command);
 
+// Fails by name unless the host comes to listen.
+void greet(const std::string& host);
+
 void dismiss(const std::string& host);
 
 }  // namespace guest

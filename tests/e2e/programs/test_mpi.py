@@ -52,6 +52,7 @@ def test_two_jobs_share_hosts_and_a_script_launches_twice(lab):
 @pytest.mark.parametrize("entries, message", [
     ([program("all", "mpi", "0-3", "mpirun.openmpi", "false")], "exited with status 1"),
     ([program("0-2", "mpi", "0-3", "true")], "cannot reach mpi on h3"),
+    ([program("1-3", "mpi", "0-3", "true")], "cannot reach mpi on h0"),
     ([program("all", "mpi", "0-8", "true")], "there is no host h8"),
     ([program("all", "mpi", "mpirun", "true")], "is no list of hosts"),
     ([program("all", "mpi", "0-3,", "true")], "is no list of hosts"),
@@ -62,6 +63,11 @@ def test_two_jobs_share_hosts_and_a_script_launches_twice(lab):
 ])
 def test_a_mistake_fails_the_run_by_name(lab, entries, message):
     assert message in lab.run(experiment(*entries, stop="60s"), status=1).process.stderr
+
+
+def test_a_short_run_names_a_first_host_that_does_not_launch(lab):
+    output = lab.run(experiment(program("1-3", "mpi", "0-3", "true"), stop="1s"))
+    assert "cannot reach mpi on h0" in output.text(1, "stderr")
 
 
 def test_it_serves_nobody_outside_the_emulator():
