@@ -1,5 +1,6 @@
 #include "kernel/module_inputs.hpp"
 
+#include <elf.h>
 #include <poll.h>
 #include <sys/inotify.h>
 
@@ -16,13 +17,22 @@ namespace {
 
 bool is_makefile(const Path& file) { return file.filename() == "Kbuild" || file.filename() == "Makefile"; }
 
-bool is_script(const Path& file, const Bytes& bytes) {
+bool is_program(const Path& file, const Bytes& bytes) {
   static const std::set<Path> kEndings = {".awk", ".bash", ".mk", ".pl", ".py", ".sh"};
-  return bytes.starts_with("#!") || kEndings.contains(file.extension());
+  return bytes.starts_with("#!") || bytes.starts_with(ELFMAG) || kEndings.contains(file.extension());
 }
 
 bool has_any(const Bytes& bytes, std::initializer_list<std::string_view> parts) {
   return std::ranges::any_of(parts, [&](std::string_view part) { return bytes.find(part) != bytes.npos; });
+}
+
+std::set<Path> executables_below(const Path& folder) {
+  std::set<Path> found;
+  for (const Path& file : files_below(folder)) {
+    if ((fs::status(folder / file).permissions() & fs::perms::owner_exec) != fs::perms::none)
+      found.insert(file);
+  }
+  return found;
 }
 
 // A build writes files of these names.
@@ -91,9 +101,9 @@ void refuse_outside_objects(const Path& folder, const Path& file, const Bytes& b
 }
 
 UnlistedReads::UnlistedReads(const std::map<Path, Bytes>& sources, const Path& copy)
-    : openings_(inotify_init1(IN_CLOEXEC)) {
+    : copy_(copy), executables_(executables_below(copy)), openings_(inotify_init1(IN_CLOEXEC)) {
   for (const auto& [file, bytes] : sources) {
-    if (is_script(file, bytes) || (is_makefile(file) && may_read_unlisted(file, bytes))) {
+    if (is_program(file, bytes) || (is_makefile(file) && may_read_unlisted(file, bytes))) {
       is_assumed_ |= inotify_add_watch(openings_.get(), (copy / file).c_str(), IN_OPEN) < 0;
     } else {
       is_assumed_ |= may_read_unlisted(file, bytes);
@@ -103,7 +113,7 @@ UnlistedReads::UnlistedReads(const std::map<Path, Bytes>& sources, const Path& c
 
 bool UnlistedReads::may_have_happened() const {
   pollfd events{.fd = openings_.get(), .events = POLLIN, .revents = 0};
-  return is_assumed_ || poll(&events, 1, 0) != 0;
+  return is_assumed_ || poll(&events, 1, 0) != 0 || executables_below(copy_) != executables_;
 }
 
 std::optional<std::string> outside_inputs(const Path& copy, const Path& top) {

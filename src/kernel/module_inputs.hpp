@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,13 +21,15 @@ std::vector<Path> link_surroundings(const Path& copy, const Path& folder);
 void refuse_outside_objects(const Path& folder, const Path& file, const Bytes& bytes);
 
 // Watches a build in `copy`, for whether it may depend on more than the headers that Linux's build lists.
-// Tests and tools often have Makefiles and scripts, which count only if the build opens them.
+// Tests and tools often have Makefiles and programs, which count only if the build opens or makes them.
 class UnlistedReads {
  public:
   UnlistedReads(const std::map<Path, Bytes>& sources, const Path& copy);
   bool may_have_happened() const;
 
  private:
+  Path copy_;
+  std::set<Path> executables_;  // before the build
   Fd openings_;
   bool is_assumed_ = false;
 };

@@ -114,14 +114,17 @@ def test_a_makefile_in_an_inner_folder_counts_only_if_the_build_may_enter_it(lab
     assert ("Building" in lab.run(settings).process.stderr) == is_built_again
 
 
-@pytest.mark.parametrize("command", ["$(MAKE) -C $(@D)", "cd $(@D) && sh make.sh"])
-def test_a_header_that_an_inner_makefile_or_a_script_makes_is_made_again(lab, command):
+@pytest.mark.parametrize("command", ["$(MAKE) -C $(@D)", "cd $(@D) && sh make.sh",
+                                     "cd $(@D) && gcc make.c -o make && ./make"])
+def test_a_header_that_an_inner_makefile_or_a_program_makes_is_made_again(lab, command):
     module = write_module(lab, "mine", f'    #include "made/window.h"{TELLS}')
     (lab.inputs / "mine/Kbuild").write_text(
         f"obj-m := mine.o\n$(obj)/mine.o: $(obj)/made/window.h\n$(obj)/made/window.h:\n\t{command}\n")
     (lab.inputs / "mine/made").mkdir()
     (lab.inputs / "mine/made/Makefile").write_text("window.h:\n\tcp ../../window.txt $@\n")
     (lab.inputs / "mine/made/make.sh").write_text("cp ../../window.txt window.h\n")
+    (lab.inputs / "mine/made/make.c").write_text(
+        '#include <stdlib.h>\nint main(void) { return system("cp ../../window.txt window.h"); }\n')
     settings = on_linux(program(0, "true"), host=linux(modules=[module]))
     for window in 10, 20:
         (lab.inputs / "window.txt").write_text(f"#define WINDOW {window}\n")
