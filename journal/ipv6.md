@@ -46,3 +46,8 @@ Eight hosts in two racks with six uplinks each send 10 MB across at 10 Gb/s, by 
 Marks begin at 20 kB. PLB shortens each run whose data collides, and lengthens the two in which it does not. With Linux's 12 rounds and marks from 40 kB it changed none of the six runs.
 
 The sysctl without `host.ipv6` is refused. That leaves programs that connect over IPv4, or set the sysctl themselves, so the port also watches each rehash, and names one that had no label to change.
+
+## Why `sctp`'s times move
+
+`sctp` uses IPv4, yet 184 of 241 flows changed with `host.ipv6`. Its library lists the host's addresses at its start, and two more addresses cost six system calls, or 60 ns.
+Its timer ticks then come that much later, and the first flow that repeats a packet changes the rest. With `call_cost: 0s` all 241 are equal. So the program's own work differs, and the model does not.
