@@ -5,6 +5,7 @@ install(FILES README.md CHANGELOG.md LICENSE DESTINATION share/doc/slowlight)
 install(DIRECTORY docs examples guests journal DESTINATION share/doc/slowlight
   REGEX "[.](py|sh)$" PERMISSIONS OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
 install(DIRECTORY src/rdma DESTINATION share/doc/slowlight/src FILES_MATCHING PATTERN *.c PATTERN *.h)
+install(FILES linux-port/README.md linux-port/COPYING DESTINATION share/doc/slowlight/linux-port)
 install(DIRECTORY linux-port DESTINATION share/slowlight)
 
 # The libraries are linked statically, so their notices travel with the program.

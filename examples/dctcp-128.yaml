@@ -1,5 +1,5 @@
 # DCTCP on 128 hosts under web-search load, played over ordinary TCP sockets.
-# These settings are the ones that docs/fidelity.md compares with ns-3, which neither paces nor coalesces.
+# These settings are the ones that docs/peers.md compares with ns-3, which neither paces nor coalesces.
 seed: 1
 stop: 200ms
 

@@ -66,7 +66,7 @@ since fixed that (`how-guests-run.md`).
 ## Against htsim
 
 The NDP guest matched htsim's median and last completion times within 2% on its first run, with no tuning
-([the table](../docs/fidelity.md#ndp-against-htsim)). One detail was designed in rather than found: a trimmed header
+([the table](../docs/peers.md#ndp-against-htsim)). One detail was designed in rather than found: a trimmed header
 overtakes queued data, so its timestamp must not count as proof that earlier packets were lost.
 
 ## The rules of the bundled transports

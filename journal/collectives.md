@@ -38,3 +38,11 @@ The test of the tree's bandwidth therefore uses `ndp`, and its goodput on a perm
 
 On 4,096 hosts with `window: 4`, `transport` played all 16.8 million flows of 4 kB in 5.5 GB (PSS of all processes, sampled), and 145 s on four cores.
 With flows of 1 MB, stopped after 3 ms, it took 5.2 GB.
+
+## The trees, and halving for any number
+
+**The trees** have the ranks from left to right: the first has 1 to *n* − 1 and then 0, and the second 0 to *n* − 1. So each host is a leaf of at least one. A chunk is
+passed on only when all of it has arrived.
+
+**Halving and doubling** pairs ranks that are 1, 2, 4 and so on apart if *n* is a power of two. Otherwise each rank sends to the one ⌈*n*/2⌉ further on, then ⌈*n*/4⌉ and so on, around
+the circle. No rank sits out, so the time lacks the two transfers of the whole vector that folding the ranks into a power of two would add.

@@ -26,7 +26,7 @@ The coordinator had a machine of eight cores. The cuts are of the reference, wit
 
 The pauses were meant to last 2 s. The first kind of power cut loses unsynced writes, and the machine then answers with resets.
 
-[The bug](bugs/relayed-before-routes.md) came from the rehearsal's own change, and had passed the simulation, a second reading, a further rehearsal and six restores on 1,000 local workers.
+The bug came from the rehearsal's own change, and had passed the simulation, a second reading, a further rehearsal and six restores on 1,000 local workers.
 
 **The promises held from outside too.** `status` asked all workers about every 1.5 s, and 40 machines' clock files were read every 50 ms. `tests/faults/check.py clocks` passed for the last two runs:
 clocks lay within a window, none moved on during an outage, and no commit was taken back. Time went on within 0.1 s of the pause's end.

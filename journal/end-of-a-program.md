@@ -86,3 +86,15 @@ and a new thread or process as 500. So the outcome is the same on any machine.
 A program that never exits is emulated through its whole grace. That takes about 10 ms of CPU time for each host that wakes a thousand times a second,
 0.2 s for one that never sleeps, and 2 s for a shell that starts ten processes a second. Meeting the bound takes seconds too, and fails the run,
 so let a program that sends, logs or forks without pause exit at the signal.
+
+## The bounds in full
+
+Every program then has 164 s of virtual time to exit, and all that it writes is kept. One that still waits after that is ended, and named under `unsupported_calls`.
+A thread that polls in vain 5 million times in the meantime sleeps ever longer at each poll, so that the 164 s soon pass. Its program's work takes that back.
+A loop that counts its polls first gets as many as a real host makes in a minute: at most 187 million calls, or 3 billion clock reads. If it also ends at a set time, or its process has set an alarm, it gets as many as that host makes until then.
+
+That work is bounded by about a minute of a real host. A call that achieves something counts as 320 ns, a packet as 1.5 µs, a byte of output as 60 ns, and a new thread or process as 3 ms.
+Apart from that, each counted thread may execute 444 billion instructions. A program that exceeds either, or works throughout the last of its 164 s, is killed.
+That fails the run unless its `expect` is `SIGKILL` or `any`.
+
+If the failure follows the SIGTERM that ends the run, `crash/` also has the files of each host that wrote something after that signal.

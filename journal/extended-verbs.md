@@ -28,3 +28,28 @@ would have been shorter, but real NICs do slow such connections. The transports 
 
 eRPC (de83dab3), unchanged and over datagrams, ran under a small program on 64 hosts, each calling one in another pod. All printed a median of 27.0 µs, where cables and buses take 26.0, in 7 core-seconds.
 Its own `latency` prints only after each second, and two hosts ran 50 times slower than real time on busy cores, so that was not waited for.
+
+## What else a program may notice
+
+Making, changing and destroying queues and regions takes no virtual time, unless the NIC may be using them. To destroy a connected pair, reset it, fail it or
+narrow its access takes two `pcie_delay`s. So does deregistering once the context has connected a pair, and a close, `exec` or exit with one connected. After that, nothing more
+touches that memory, and all that was acknowledged is stored. Any other verb costs `host.call_cost`, but posting can cost less on a counted CPU.
+`ibv_query_qp` also takes two `pcie_delay`s if its mask asks for a packet number, which only then is brought up to date.
+
+The device poses as Intel's `hfi1`. That provider lacks the extended verbs, so the host's `libibverbs` also loads a small library of Slowlight's, which adds them and names what is refused.
+That needs a shared `libibverbs` whose providers' names end in `-rdmav34.so`, as Debian 12's do. A program that is linked statically gets `EOPNOTSUPP` from those verbs, and the summary cannot name them.
+
+- `/sys/class/infiniband/roce0/ports/1/` counts the device's own packets on its cable. `counters/` has `port_xmit_packets`, `port_rcv_packets`, `port_xmit_data` and `port_rcv_data`, the last two in words of
+  four bytes. `hw_counters/` has `np_ecn_marked_roce_packets`, `np_cnp_sent`, `rp_cnp_handled`, `out_of_sequence`, `packet_seq_err`, `local_ack_timeout_err` and `out_of_buffer`. A read takes two `pcie_delay`s.
+
+- A completion's timestamp is the time at which the NIC made it, one `pcie_delay` before the host can see it. The device's clock counts the nanoseconds of the host's `CLOCK_MONOTONIC`.
+- `ibv_start_poll` costs what `ibv_poll_cq` does, and `ibv_next_poll` and `ibv_wr_complete` what posting does.
+
+- A request with the send flag 2³⁰ gets a further completion, of opcode `0x53`, once its last packet has left. Its memory is then free. The player sends fresh bytes so.
+- After the final SIGTERM a device still works, as if its cable were pulled.
+- `ib_write_lat -a` needs a `stop` beyond the default.
+
+- A receiver stays for 16 timeouts, in case its last acknowledgement is lost, or for one if a later flow's immediate tells that it came.
+- The player has no window of its own below 1 GiB or a queue's 32,768 writes, which is 128 MiB with `--message 4096`.
+- The bytes are zeros that nobody touches. With `traffic.payload: fresh` they are new, and the receiver checks them. A receiver whose CPU lags then holds its senders up.
+  Only where short flows share a connection with long ones can those overwrite bytes that it has yet to check.

@@ -1,6 +1,6 @@
 # Fidelity, as measured with earlier models
 
-These are the tables and set-ups behind the manual's [Fidelity](../docs/fidelity.md) and [Linux's stack, measured](../docs/linux-figures.md). The figures for queueing theory and
+These are the tables and set-ups behind the manual's [Fidelity](../docs/fidelity.md) and [Other simulators](../docs/peers.md). The figures for queueing theory and
 PFC's victim are of model 2, those for NDP, fairness and spraying of model 4, and the rest of model 6. [Another page](figures-of-earlier-models.md#linuxs-stack) names the builds for Linux's stack.
 
 ## The bundled transports, against arithmetic
@@ -79,7 +79,7 @@ and the last three queued, and there from the arrival and the last one. htsim pa
 
 HPCC (Li et al., SIGCOMM 2019) claims to hold a bottleneck at its target of 95% with almost no queue. This is the
 bundled `hpcc` guest on the paper's tree of 320 hosts, with telemetry, PFC and 1,000-byte payloads. Long flows from
-random hosts share the link to h0. The figures are from that port's rows of [`ports.csv`](../docs/fabric.md#measure), from
+random hosts share the link to h0. The figures are from that port's rows of [`ports.csv`](../docs/measure.md), from
 1 to 3 ms.
 
 | Flows | Utilization | Queue: mean | Mean of the worst 10 µs | Most |
@@ -235,3 +235,10 @@ another. And `perf.txt` compares with TCP, not DCTCP.
 
 Homa's tail is the longer from 100 kB up, where the paper has it ahead at every size. It serves the shortest message first, and the player cuts longer flows
 into messages of 1 MB, which then compete with those.
+
+## Fair shares of drawn patterns
+
+`--draws 8` adds patterns with drawn starts, latencies and NICs of 25 to 400 Gb/s. Of those 72 cells, three of `dcqcn` and two of `nscc` miss, with shares from 0.28 to 2.23.
+Their increases follow each NIC's own rate, so faster NICs get more. For equal increases, give them as parameters.
+The NIC's `hpcc` is the published law, whose flows can settle at 2 to 1 with packets of 4 kB. The guest avoids that: it does not count the first two packets in a queue,
+and delays a competing packet by a seeded part of half a packet's time.

@@ -19,7 +19,7 @@ With model 2, on four virtual machines of four cores with a round trip of 2 ms, 
 
 ## Unison
 
-[The comparison](../docs/peers.md) was measured at commit c1b5bfb, of model 2, whose hosts shared processes. With the same settings, but flows from 100 µs and each build's own
+[The comparison](#the-comparison-with-unison-in-full) was measured at commit c1b5bfb, of model 2, whose hosts shared processes. With the same settings, but flows from 100 µs and each build's own
 `tcp` guest, model 4 (b3740db), with a process for each host, took about 1.2 times the wall time and 1.4 times the CPU of 682950d.
 
 ## Slowdowns below 1
@@ -35,3 +35,35 @@ Commit 682950d ran on 32 separate machines (a sweep on 64), and with 32,768 host
 These ran a small exchange on release 0.1.0, and have no test:
 Node.js 20, aioquic, OpenSSH, gRPC, ZeroMQ, etcd, HAProxy, Caddy, nghttp2, memcached, Mosquitto, wrk, irtt, qperf, NetPIPE,
 D-ITG, Scapy and `mtr`. UFTP does not start, since it needs multicast.
+
+## The comparison with Unison in full
+
+Both ran DCTCP on the fabric of `examples/fattree-4096.yaml`, with the same flows (seed 7, from time zero), and stopped at the same virtual time.
+The runs alternated on the same cores of a virtual machine (AMD EPYC, Zen 5) whose other cores and disk were busy, so compare the ratios.
+A ratio is Unison's time over that of a Slowlight run beside it. Slowlight's audit and checkpoints were on.
+
+| | Data packets | Running, s | Ratio | Launch to exit, s | Ratio |
+|---|---|---|---|---|---|
+| **24 cores, 2 ms.** Unison, two runs | 5.9 million | 43.4, 50.6 | | 46.4, 54.0 | |
+| Slowlight, four runs | 6.1 million | 2.1–3.3 | 16–23× | 5.7–9.5 | 6–9× |
+| Slowlight with its output in memory, one run | 6.1 million | 2.6 | 19× | 3.3 | 16× |
+| **4 cores, 0.4 ms.** Unison, two runs | 0.54 million | 16.2, 16.5 | | 19.1, 19.1 | |
+| Slowlight, four runs | 0.54 million | 1.6–2.2 | 7–10× | 2.8–4.6 | 4–7× |
+| Slowlight with its output in memory, two runs | 0.54 million | 2.0, 1.5 | 8–11× | 2.7, 2.1 | 7–9× |
+
+The aims of 30 times while running and 22 times from launch to exit are **missed**. Slowlight's running time includes loading 4,096 programs, and at its
+exit it flushes a folder for each host, which took seconds on that disk and takes about 0.6 s on a quiet one. Unison writes no results, and its teardown is not counted.
+The load is still rising during these cuts, so they are not the same work for each packet as whole runs, for either tool.
+
+The two agree on the outcome of the 2 ms:
+
+| | Flows finished | Completion time, µs: p10 | p50 | p90 | p99 |
+|---|---|---|---|---|---|
+| Unison | 50,875 | 44 | 189 | 353 | 1,009 |
+| Slowlight | 50,982 | 42 | 203 | 356 | 1,042 |
+
+| Tool | Version | Settings |
+|---|---|---|
+| Both | | A connection for each flow, 4,148-byte segments, an initial window of 80, a minimum RTO of 5 ms, an acknowledgement for every second segment or after 50 µs, 4 MB socket buffers, no pacing; ECMP; marking between 20 and 60 of 1,000 packets |
+| Unison | NASA-NJU/UNISON-for-ns-3 at 1d5c3830e: native, with link-time optimization, jemalloc and huge pages | ns-3's DCTCP and RED; a constant-time ECMP of ours, since ns-3's global routing is too slow at this size |
+| Slowlight | Model 2, with 0.1.0's `tcp` guest and `--per-flow 1` | `host.tcp: {congestion: dctcp, initial_window: 80, min_rto: 5ms, ack_coalescing: 0us, tail_probes: false}` and `switch: {port_buffer: 4.2MB, buffer_scope: port, routing: ecmp, ecn: {min: 84kB, max: 252kB}}` |

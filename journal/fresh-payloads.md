@@ -66,7 +66,7 @@ The builds ran at once on one core of a busy machine of family 26. No digest mov
 | Writing slabs past the cache, beside the first | +5% | No |
 | A list of commands of 516 kB and not 256 | −0.9% | No: it doubles that memory for each sender |
 
-On the idle machine both together, with [the loops' copies](inner-loops.md), gained only 1.3, 0.0 and 0.3%. The run without payloads took 1.4, 1.4 and 4.1% longer, on another core than the earlier build's.
+On the idle machine both together, with the loops' copies, gained only 1.3, 0.0 and 0.3%. The run without payloads took 1.4, 1.4 and 4.1% longer, on another core than the earlier build's.
 
 Later scratch builds also ran at once on one core, with another seed for each figure. None was kept.
 

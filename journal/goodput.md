@@ -67,7 +67,7 @@ used and freed it. A module of yours must give a reason, with `kfree_skb_reason`
 
 ## When the carried load is known
 
-What is **carried** comes from each host's [goodput](../docs/fabric.md#measure) within the period, whether or not its flows finish. ICMP is left out. If the run ends early with flows
+What is **carried** comes from each host's [goodput](../docs/measure.md) within the period, whether or not its flows finish. ICMP is left out. If the run ends early with flows
 unfinished, it is that up to the end. Goodput also holds a program's own headers and answers, and in any protocol but TCP, SCTP and reliable RDMA its repeats.
 So a host's figure is at least the size of the flows that lay within the period, at most that of all that were under way in it, and between those:
 
@@ -100,3 +100,26 @@ Each program's rows are now kept apart. Where all players of datagrams have repo
 
 `homa` at first reported only whole messages, of up to 1 MB. With the real module, a lone endless flow had 11% too few bytes in a window of 1 ms, and a run that `stop` cut short showed 1.45 MB of the 5.35 that had come.
 It now asks the module for the parts, once: at the window's end, or else at SIGTERM. Asking at every step would move the flows throughout, and an estimate from the stack's bytes would bring the repeats back.
+
+## A player's reports in full
+
+Append the sum and a newline to `carried.csv` at exit or SIGTERM, as `minimal.c` does. The file has no header, and its rows add up.
+Write a row even if it is 0: until each of a host's programs with `{flows}` has written one, the sum is only a lower bound.
+On a host with several programs, the run copies what each wrote to `carried.by.N`, and marks by `datagrams.by.N` each player that opens a socket of another kind than TCP or SCTP, or an unreliable queue pair.
+If those have all reported, the others need not: their bytes are estimated from the streams' goodput.
+
+A program that cannot tell when its bytes arrive, such as `homa`, writes `run,` and all that came in the whole run. That is exact if the period covers the run.
+Otherwise the period gets the same share of its goodput, and `carried_load` is null if that takes out over a tenth. Beside it, only a player over TCP or SCTP can report such a period.
+
+A row counts in the interval of its time, up to what came from those ports in that interval. The rest counts in the intervals before, so reading late never shows more than the link carries.
+Bytes that have come but cannot be read yet belong in a last row, just before that window's end or at SIGTERM. `homa` asks its module for those, which takes a few calls' time.
+
+For other programs, all that follows the UDP or IP header counts. Beside a player of the same protocol, that holds only for the UDP ports that they bind or connect to.
+
+Traffic is a *burst* if its flows all start together, wait for each other, or ask more than their senders' links can carry. If a sender gets a flow while it is busy with an earlier one,
+they must ask four times more.
+
+For a player that reports only the whole run, as `homa` does, it is a tenth too.
+
+`loads.csv` has `host,offered_bytes,goodput_bytes,carried_bytes` by receiver, and then `run_goodput_bytes` over the whole run, of which `run_opaque_bytes`
+did not come through the stack's TCP or SCTP, or a reliable queue pair.

@@ -106,3 +106,28 @@ tables twice, so it works on a copy of a running run's, cut at the last whole ro
 There is no lock around looking and claiming, since a stopped process could hold it. A worker claims, looks again, and withdraws if the
 machine is overbooked. A run on several machines starts only when it has all its claims, and gives them all up if one is refused, so
 two sweeps never wait for each other. There is no fairness: a sweep keeps a machine until it has nothing more for it.
+
+## Measured with model 2
+
+The runs are `examples/first.yaml` with ten durations, which took 2.5 to 25 s on one core. Times are from launch to exit, with the report.
+Separate machines were virtual ones with one AMD EPYC core, some at half the speed of others, and a round trip of 2 to 3 ms. The
+coordinator had two cores, and the workers were started by hand. Each figure is from one try. Digests were compared with an undisturbed sweep's.
+
+| Case | Result |
+|---|---|
+| 500 runs on 64 machines | 124 s. The machines were in runs' epochs for 91% of it, and computing for 89%. |
+| The same, against one machine's 254 runs an hour | 14,500 an hour: 57 times as many |
+| 80 runs on 16: one at a tenth of the speed, and after 15 s a power cut, a pause of 30 s and a full disk | 97 s, against 98 s on 13 sound machines |
+| Three users' sweeps of 20 runs, on 8 machines | 62 s at once, and 66 s in turn |
+| Two users' runs of 4.5 GB each, on a machine with two cores and 8 GB, without checkpoints | They took turns, and none was killed |
+| 20 runs of 0.7 to 7 s in 7 namespaces of one machine, with the same four faults | 30 s, against 95 s for GNU parallel with `--retries`, and 16 s undisturbed |
+
+```sh
+bench/pool.py busy --seeds 50 -o out64 -- --listen 0.0.0.0:7000 --workers 64
+bench/pool.py busy --seeds 8 -o out16 --expect out64 -- --listen 0.0.0.0:7000 --workers 16
+bench/pool.py users --shortest-ms 50 -o users3 -- --listen 0.0.0.0:701{user} --workers 8
+bench/pool.py users --users 2 --megabytes 4500 -o users2 -- --checkpoint-every 1000s
+bench/pool_faults.py
+```
+
+The last injects its own faults. For the second they come from outside.

@@ -49,3 +49,15 @@ Its percentiles copied the slowdowns into a vector that doubled, from a mapping 
 With 72 million flows, none of which was played, it held 0.67 GB at most. A run that plays 100 million to their end was not measured.
 
 **Workers still do not make the rows, and a segment still needs its model's rules.** A flow that never finishes has no record, and a job's ideal times follow chains through all workers, so the coordinator would walk all flows anyway.
+
+## What a long run holds
+
+Memory does not grow with the number of flows. A worker packs its hosts' flows into its state folder, at about 8 bytes for each end of a flow. Where all the hosts' `{flows}`
+would take over half a gigabyte, they are no files: a worker makes the rows that a program reads. A program may still map its list, and then holds at most 192 kB of it.
+It gets a real file only if it changes the mapping's protection, passes it to a call, or reads it many times over in no order. The bundled
+transports, but for `minimal`, map their list and hold only the flows that are under way or next, and a few bits for each other. The coordinator holds 8
+bytes for each flow from the oldest unfinished one on, or 32 where flows wait, up to two iterations of a collective that has several, and at the end reads back 8 for each measured flow.
+
+A worker makes only its own hosts' flows of a collective, but draws all of a pattern with a `load`.
+A `file` is the exception: the coordinator holds all of it, and sends each worker the flows of its own hosts. A worker keeps
+those in its state folder, and asks again only if it gets other hosts.

@@ -2,7 +2,7 @@
 
 ## The question
 
-Should a paper's numbers depend on which stack it chose? We wanted completion times within 10%, or the cause. `docs/linux-figures.md` has the result. All runs
+Should a paper's numbers depend on which stack it chose? We wanted completion times within 10%, or the cause. `docs/fidelity.md` has the result. All runs
 here are `bench/linux_papers.py model` or variations of it: 64 hosts, 2,800 flows a seed.
 
 ## What was found, in order

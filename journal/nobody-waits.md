@@ -51,3 +51,24 @@ The old build is c4d16ccd, with its own guest.
 **The target for a lost core was missed,** and [such a worker now sits out](calm-machines.md). Four workers cannot do better than 1.2 by shares, or about 1.33 without the slow one. But the larger loss is that a worker loses its core mostly while it waits for a round.
 Its compute then looks nearly normal (0.66 s against 0.61 in one epoch), so nothing shifts, and it is never or only late left out. The kernel's count of the time that its threads stood ready,
 and a virtual machine's steal, would show that within one epoch. Sixteen workers need sixteen cores, and were not timed.
+
+## The rules in full
+
+A round lasts as long as its slowest machine, and a machine whose cores are often taken from it is late however small its share. So each of three or more workers measures what its threads lose:
+to the hypervisor, in the queue behind other programs, and while it is stopped. One that is idle probes up to four cores for a tenth of the time.
+
+The *team* is the workers that are in the rounds. The others *sit out*: they own nothing, but keep copies of checkpoints and end each epoch with the team, so losing one is a failure like any other.
+On separate machines the run starts on the calmest, and on as many as should be fastest, but on a quarter at least. If those may have run out of memory, it starts again on all.
+`events.log` says who is in the team, and in `partitions.csv` the others have no `windows`.
+
+After each epoch the run reckons what four remedies would have saved. It takes one once that would have paid for it, if enough of the run is left to pay twice more.
+
+| Remedy | When | What it takes |
+|---|---|---|
+| Another team | Members lose their cores, others are calmer or faster, or another number would be faster. A worker that shares its machine must lose six times as much as its siblings. | A shift, as below. It took 0.5 s for 256 hosts a machine, and 4 s for 1,280, over links of 50 MB/s. |
+| Other shares | Some machines compute for longer than the others | A *shift*: pods, racks or hosts go straight from worker to worker between two epochs. All other hosts and all connections stay. The window stays too, so whole pods stay whole. |
+| A spare takes over | A machine is 1.6 times as slow as it claims, or its link or disk keeps the others waiting for 30% of the time | A checkpoint and a restore. If the link or disk is at fault, the run goes back to its last checkpoint instead, unless that is over 30 s old. |
+| The others go on without it | The same, if there is no spare and they are faster alone. A link, a disk, or a worker that shares its machine with others must have done so in eight epochs in a row, and for 5 s. | The same. Up to a third of the machines go at once. |
+
+For example, one of four workers begins to compute four times as slowly. About two seconds later, `events.log` says `the load is uneven, so elements move`, and the others have most of its hosts.
+They go back when the worker recovers. A machine that was left out is tried again after 40 times what the restore cost, and four times as late each further time.

@@ -42,3 +42,11 @@ Wall seconds with four counted cores, on a crowded machine. Each range is of thr
 So two threads side by side take 85 ns for an instruction, which is about a hundred times what one takes alone. The ring now takes 9,786 and 9,763 µs for its 9,720 of work.
 Its three spinners make 144 million switches at 320 ns each. Of that, 58% saves and loads vector registers, which few of those instructions use. Drawing the deadline again at each stop took 17%, and it is now kept.
 A spinner that slept until a store to what it reads would spare nearly all of those switches.
+
+## The rules in full
+
+- A string copy or fill takes effect in parts of 256 repetitions. No other thread acts during a restartable sequence.
+- An atomic instruction that changes nothing counts as a `pause`, unless it is a fence on the stack. Each thread's `pause` is longer by a seeded part of an instruction, so that no waiter keeps step with a holder.
+- After a call, a thread may stall for 8 ns at a drawn store and then catch up, so that others can see a value that lasts only between two calls.
+
+A thread that runs alone pays only for a test before each access. A process that has never had a second thread or a shared mapping pays nothing, nor does any on one core.

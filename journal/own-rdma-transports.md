@@ -62,3 +62,17 @@ That ties it to wabt 1.0.32, which it checks. Counting steps, and not time, make
 Run side by side on one core, NSCC as a file took 11%, 14% and 28% more CPU than built in, with the check of its build, and gave the same digest. We did not profile that.
 
 gdb cannot read WebAssembly's debugging information through wasm2c, so the run also keeps a plain native build, and `replay --gdb` runs itself under gdb with that.
+
+## hpcc and swift after model 7
+
+The rows of `hpcc` and `swift` are of model 7, and their flows were not kept. Release 0.3.0 and the present laws both played other flows of these kinds, without the peers:
+
+| | Permutation, 2 MB | 64-to-1, 1 MB | 2 ms of web search at 50% |
+|---|---|---|---|
+| `hpcc` in 0.3.0 | 2.34, 4.45 | 57.4, 64.6 | 1.40, 7.17 |
+| `hpcc` | 2.34, 4.48 | 57.4, 64.6 | 1.41, 7.31 |
+| `swift` in 0.3.0 | 2.17, 4.16 | 54.6, 55.3 | 1.62, 5.07 |
+| `swift` | 2.15, 4.19 | 54.8, 60.8 | 1.63, 5.03 |
+
+One figure has moved by over 2%: the tail of `swift`'s incast, which is now 10% above htsim's. The incast ends when it did. But flows from the receiver's own rack, whose ideal time is shorter, now end with the others and not 15 to 20% earlier.
+These runs had 8 pods of 4 racks, the flows of the seeds from 1 on taken together, and a shared buffer: 33 MB with PFC for `hpcc`, and 1 GB for `swift`.

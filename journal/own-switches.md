@@ -92,3 +92,9 @@ These figures are of the first version, which had no heads, tags or queues.
 
 The second row's difference lies in `run_apart` and `Agenda::fill`, whose sources did not change, so it is probably the layout of code or data. Moving the new member changed nothing.
 About half of what code costs is that ports no longer take their packets in batches.
+
+## The settings of that comparison
+
+ns-3 was given our packets' size on the wire. We had its parameters and a `pcie_delay` of 1 ns. It times a flow to an acknowledgement that passes the queues, so that trip was added to our receivers' times.
+
+At 80% load, ECMP, CONGA and ConWeave took 17, 46 and 38 core-seconds here, and 530, 519 and 606 in ns-3, on one core of a busy machine.

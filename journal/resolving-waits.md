@@ -46,3 +46,32 @@ A cut of the training step: 128 servers, 145,920 flows and 10.1 million packets 
 | Output folder, MB | 25.1 | 28.5 |
 
 The folder grows by the second end's reports, and by about 10 bytes a flow for the recorded starts. The daily experiment, which has no waits, keeps its digest.
+
+## The rules in full
+
+A flow inside a host may be reported once or twice, and its first row counts.
+
+Watch the file with `poll`, `select` or `epoll` beside your sockets, or read it in a thread of its own. A start is there before the `write` of the report that releases it returns.
+But one that follows a trace's computation may come at any time up to that start, since another computation could still go first.
+
+The file is like a pipe that never ends. Each program of a host has its own rows, which are read once, however late or often it opens the file. A read of 32 bytes or more gives one whole row.
+So `fgets` or `readline` after a `poll` leaves no row hidden in its buffer, and while rows are left, each read is a new edge for `EPOLLET`.
+Reading takes no virtual time, but for a read that finds nothing twice at one instant.
+
+The run fails, and names the host, if:
+
+- a program that has such flows to send never opens the file, or ends without having read from it, a second or more after a start;
+- a flow is done without its start, or sooner after it than the links allow;
+- flows are left waiting, and a host has reported only the ends that `traffic.completion` names. With `faults`, or within a second of the run's end, the other ends may just be late, so that is a warning.
+
+Among steps that are ready at the same instant, sends go first, and then computations in the order that they would have on an empty network.
+
+Which steps belong together is fixed before the run. Two sends with one tag meet their receives in the order that they would have if no flow met another.
+A rank's *k*-th collective of one kind and size meets the others' *k*-th. A group takes them as they are listed, unless all its ranks are ready for a later one first.
+
+A memory node takes its `duration_micros`, as does a node on the CPU that only launches a collective, a send or a receive: it has no `comm_type`, `comm_dst` or `comm_src`.
+A node waits for its `ctrl_deps` too, unless they are callers: at most one for each node of the rank, and part of a circle.
+Each collective has a row in `collectives.csv`, whose `first_flow` begins first and whose `last_flow` ends last. An uneven all-to-all's `bytes` is the mean for a pair.
+
+If a trace's hosts compute after their last flows, `trace_ends.csv` has `class,host,after,delay_ns,end_ns,earliest_ns` for each of them, with the same meanings.
+An `end_ns` after `stop` is empty. A host without flows may run no program, so its computations count in the row of the first flow's sender.

@@ -40,3 +40,14 @@ with the same count of calls on one worker and on three. They took in CPU timers
 
 Division, floating point and masks other than the low bits, so hardly an interpreter's loop and no conversion to microseconds; `poll` and `select`; Linux's
 stack's sockets; counters in shared memory or in vector registers; and two threads that poll side by side.
+
+## The rules in full
+
+- A round has at most 2,048 instructions. It adds the same amounts to the same registers and private memory, or writes them before it reads them.
+- It may scale, shift and divide the time or a counter, make a `double` of it, and compare that with a constant, if it keeps no such value for the next round. Any other use ends the skip where that value changes.
+- It calls only `clock_gettime`, `gettimeofday`, `ibv_poll_cq`, `sched_yield`, `epoll_wait` and the `recv` family. It may execute `rdtsc` and `pause`.
+- On a free CPU it may also set a `timerfd` as it is already, as libevent does, if at most three other calls come in a row. Such a round may have 8,192 instructions.
+
+Under a counted CPU any loop takes time, so none meets `host.watchdog`. Simple loops are skipped exactly, also if they make no call, and
+also if up to 128 threads spin at once, provided that none writes a word of memory that another uses. Then none may divide the time, use a `double` of it, or count in vector registers.
+If one running thread's loop is not simple, or `call_cost` is below 1 ns, every round of all of them is made.

@@ -24,7 +24,7 @@ These are the runs of d82e4f76:
 |---|---|---|---|---|
 | `reference`: 100 ms of web search | 651 | 71.4, 78.5, 75.5 | 3.17, 3.50, 3.37 | 2.5 |
 | `reference-10ms` | 65 | 8.8, 8.3, 8.3 | 3.48, 3.34, 3.35 | 2.1 |
-| `counted-10ms`: that with [counted instructions](cpu.md), and the same cost of calls | 65 | 10.6, 10.2, 10.5 | 4.13, 3.99, 4.06 | 4.0 |
+| `counted-10ms`: that with [counted instructions](../docs/cpu.md), and the same cost of calls | 65 | 10.6, 10.2, 10.5 | 4.13, 3.99, 4.06 | 4.0 |
 | `tcp-10ms`: the TCP flow player | 64 | 13.7, 14.6, 13.4 | 5.85, 6.22, 5.72 | 4.6 |
 | `rpcs`: 100-byte flows | 5.1 | 7.3, 7.9, 6.9 | 25.4, 29.1, 22.4 | 2.1 |
 | `daily`, cut to 20 ms: 320 hosts on 16 cores | 18 | 3.2, 3.6, 2.5 | 2.59, 2.86, 1.97 | 0.28 |
@@ -189,7 +189,7 @@ The shares in this table are of model 2 or earlier, but for the second row's, wh
 | Waking hosts | Links of 2 µs let a busy host run for only a few microseconds at a time, and it wakes with cold caches. About 60% of a packet's cost is waiting for memory. | [packet-cost.md](packet-cost.md) |
 | A process for each host | Hosts that fork, or run Linux's stack, need one. On 10 ms of the reference it takes about 1.4 times the CPU of hosts that [share processes](../docs/programs.md#several-hosts-in-one-process). | [Above](#figures) |
 | Payloads | A buffer that a program sends again and again is stored once, over UDP or TCP. Fresh payloads, as under encryption, take about 1.8 times the CPU and twice the memory. | [packet-path.md](packet-path.md), [tcp-repeats.md](tcp-repeats.md) |
-| Shared buffers | Their ports run as plain ones do while no threshold is near, but the switch is still [one element](../docs/fabric.md#how-it-runs). | [ports-apart.md](ports-apart.md) |
+| Shared buffers | Their ports run as plain ones do while no threshold is near, but the switch is still [one element](../docs/architecture.md#elements-and-threads). | [ports-apart.md](ports-apart.md) |
 | Tiny flows | Each is parsed, allocated and reported by the guest, whose own code is a third of `rpcs`. | [packet-cost.md](packet-cost.md#tiny-messages) |
 | Few busy hosts | Their work is one serial chain, so more cores gain little. That holds for `idle`, and for the drain of any run. | [sparse-work.md](sparse-work.md) |
 | Short runs | Starting and ending the hosts is mostly serial steps and flushes. If each of 4,096 hosts writes a file, that adds 0.6 s, and seconds on a busy disk. | [starting-hosts.md](starting-hosts.md) |

@@ -96,3 +96,23 @@ without its offset. A longer run of 12,000 seeds found no difference, and Thread
 
 One closed form did fail: with `alpha` 4 and eight ports, single queues were two packets off their share. My tolerance was wrong.
 Each packet moves the threshold by `alpha` packets, and the mean over the ports is within one.
+
+## The rules in full
+
+A packet that is not admitted takes the room of the last packets in the longest queue of a lower priority, at any port, if
+that queue is longer than its own. So no packet is lost while a lower priority has a longer queue. `buffer_scope: port` turns
+this off, and PFC's packets neither take room nor give it up. Otherwise the packet draws lots in its own queue or, if that
+is empty, in the longest of its priority.
+
+Headroom comes out of `size`, for each link and lossless priority. It needs the link's rate × (twice its latency + both
+switches' `latency`), three full packets and a pause frame: 62,798 bytes at 100 Gb/s, 2 µs and an MTU of 4,200. A smaller
+`headroom`, or a `size` that leaves no room for a packet, is refused beforehand. Where a fault slows the link that carries
+the pause frames, the switch also holds what arrives while they are late, beyond `size`.
+
+A **deadlock** is reported under `warnings` in `summary.json` and in the closing table, with the cycle of ports and the
+time since which it has stood. Of several, cycles are named until each port that is in one has been. It counts as one when the packets that wait at such ports are by themselves enough to keep them all paused,
+whatever else leaves their switches, and no packet or pause frame is still on its way between them. The run goes on, since the deadlock is its result. One that stood when a link went down, which may end it, is reported with that time.
+
+Of two senders in a fixed phase, one would always join a moment later, and get more marks. So a packet that joins draws one among
+itself and those that came in the last four packet times. If that is another flow's, has no mark, and in its place the new packet would have
+got none, it takes the mark. The number of marks stays the same, and a lone flow's are exact.

@@ -23,7 +23,7 @@ Noticed, and left alone:
 - `sctp` cannot keep up at 800 Gb/s, since its calls take longer than its packets. The closing table now says so for 32 flows of one pair; its incast was not tried again.
 - `transport`, sprayed over a link at a tenth of its rate, ends 1.25 times later than the release's, and 2.9 times if nothing is dropped. [That is the price](bugs/transport-left-its-link-idle.md) of repeating only what was lost.
 - Homa's `link_mbps` is one link's rate on a host with several NICs too (read, not run).
-- Not measured again with the new guests: NDP against htsim, DCTCP's fairness, most of `docs/linux-figures.md`, and `docs/peers.md`.
+- Not measured again with the new guests: NDP against htsim, DCTCP's fairness, most of `docs/fidelity.md`, and `docs/peers.md`.
 - A handler that waits beyond the grace is only named. A program that meets the bound on work costs 2 to 4 s, or 19 s and 3.8 GB if it prints.
 - `homa` reports whole messages, so its carried load was 7% low over 2 ms. A stopped run's identity may count files of its last, uncommitted epoch.
 - Seen once each: two builds of one module folder collided, and HomaModule hit a kernel BUG at 800 Gb/s without GSO.

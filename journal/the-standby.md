@@ -73,3 +73,22 @@ mirroring costs an undisturbed run has not been measured.
 - **A tie is not final.** When the two meet again, a new pact releases the coordinator.
 - **Unread files.** A date proves nothing about another machine's file. So the coordinator pins the experiment's folder
   into a reserve, which counts for the run's identity only where a guest asks.
+
+## The rules in full
+
+A coordinator that has completed the run waits `--failure-timeout` for a standby that has fallen silent. One that is out of touch
+for longer cannot know of the end, and aborts after `--join-timeout`. If its folder already tells how the run ended, it leaves that as it is.
+One whose folder holds the complete run follows no coordinator, and exits with 0 when it meets one of that run. One whose folder holds a
+program's crash report does the same, and exits with 1.
+
+A takeover or a `resume` raises the run's *term*. Workers store it and obey no lower one. A coordinator that sees a
+higher one asks all who might hold it. It stands down if one does, or if its own standby may have won. Otherwise it raises its own term and goes on.
+
+A worker's clock moves only under a *lease*, which each heartbeat renews for the failure timeout, or for twice the round trip if that is longer.
+Unless every worker has voted for it, the standby waits until the leases have run out. So a worker that was paused through a takeover does not run on when it wakes.
+
+The standby is known by its folder, also after a reboot. With a copy or an empty disk it must wait, since it cannot show that it never took over.
+
+The standby gets the programs, their libraries, all that guests have read, and a reserve: the experiment's folder and
+what `show` lists, and the system's commands that their scripts or the arguments name, all with their links and libraries. That holds up to 10,000 entries, and 256 MiB or a quarter of the
+disk's free room, smallest files first. The reserve also has the hashes of the smallest 128 MiB of the software that the launch notes.

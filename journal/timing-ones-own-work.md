@@ -39,3 +39,13 @@ A core is shared by Linux's weights, and threads move so as to even out the core
 A polling loop is therefore not skipped unless its weight divides its core's. Where threads take turns, the weight scales the turn.
 It first did so against the usual weight, and `nice -n -20` for a whole program made each wait behind a poller 87 times longer. Now it does so against the heaviest thread that waits.
 A counted kernel's interrupts first weighed half a usual thread, so that two threads of niceness 19 shared one core beside an idle one. Now they only break ties.
+
+## The rules in full
+
+A loop that doubles its own work until that takes some time cannot end, and fails the run, naming `host.cpu: counted`. .NET 7 and 8 need that setting.
+So does a program that finds the rate of `rdtsc` across a computation, as eRPC does: the run fails if that rate could be off by 0.1%. A rate that is found across a sleep, or a loop that reads the clock, is true.
+A rate is taken to be measured where `rdtsc` stands within four calls of a clock's read, the first eight times for each `rdtsc` instruction, since Java's and Go's runtimes stamp their events with both.
+The computation must have some 100,000 instructions, or a million if other calls part the reads. A real machine would measure a shorter one poorly too.
+
+At most a billion instructions of a process are free. The times in `/proc`, a child's `rusage`, `touch` and `sysinfo`, which glibc's `qsort` calls, count as clocks.
+Python and Bash read one as they start. Free work reads as zero by files' stamps, and under `network` by any clock.

@@ -54,3 +54,19 @@ Writes to files are free, so 20,000 added lines were a computation, which ended 
 Two new runs, with and without such logging, can still differ in the order of their threads.
 
 At first both kinds of try shared one back-off. A traced replay skips no polls, so it then skipped other turns than the run had, paid another price for a long computation, and diverged. Each kind now has its own.
+
+## The rules in full
+
+Threads are seldom interrupted between calls, so data races that need two CPUs hardly happen here. A loop such as `while (!flag);`, which changes nothing, waits for the next event.
+Several such loops wait together, unless one changes for a moment what another reads. A long round must fit `host.watchdog` some 30,000 times.
+A loop that counts its rounds is taken for a computation, which takes no time. To wait for a packet or a time, such a loop must make a call, execute `pause`
+or run on a counted CPU. Otherwise `host.watchdog` fails the run.
+It can wait for another thread. If it is simple, the rest of each turn is skipped, so the default watchdog allows over two million handovers with no call between; otherwise 72,000.
+
+Beside a computation, other threads' calls take effect while the clock stands still, and are paid for afterwards; mere polls are free. The longer it lasts, the more calls they get, so a loop that counts can wait for their work. On several cores those calls move the clock, so a computation of billions of instructions beside them takes some time.
+
+Where computation is free, a thread that computes beside another pays for one call in every 4 million instructions. It may be waiting for that thread in a loop that counts,
+so beyond 1.5 billion instructions without a call it pays for ever more, up to 1,024 calls: at 10 ns a call, 4 billion take about 40 µs, and 40 billion 40 ms. Rounds that are skipped do not add to that price.
+
+Nor does logging change the order of threads. A turn that lasts 4 million instructions ends only where the original's did. To learn that, the replay also runs the original,
+in the folder `original`, when such a turn first comes. A turn that it extends still ends after 8 million instructions without a write, or 17 billion in all.

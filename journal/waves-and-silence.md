@@ -69,3 +69,20 @@ None of those runs of today's build went back to time zero. Two more, on two ove
 They probably had no checkpoint yet, which was not checked. Both were followed to their ends, and had the undisturbed digest.
 
 A calm run on four local workers took 45, 38, 34 and 37 s of CPU, against the release's 37, 41, 47 and 38. The noise hides a change of 2%.
+
+## The rules in full
+
+Time freezes as soon as a worker falls silent, or at the end of the epoch if it sits out. After a second, a spare gets ready for its share, and others copy the checkpoint's parts that it held.
+The run goes on without it once the wait has lasted as long as the restore and the replay would. So with a checkpoint 3 s old and a restore of 1 s, a machine that loses power is waited for 4 s.
+If it wakes, whatever it says about its old share is refused, and it is a spare. It counts as failed only after `--failure-timeout`.
+
+A pause of 2 s is always ridden out, and so is one of a fifth of the timeout. One that ends a second before the timeout is ridden out too if:
+
+- `--on-failure abort` is given, or no other worker is left;
+- only the links between workers are cut, or it is the coordinator that is silent;
+- the same work has failed since the last progress, as it may be what stalls its machines.
+
+The copies that a lost machine held are made again from the moment of its loss. If another is lost meanwhile, that goes on, and each worker keeps what it has fetched of the checkpoint.
+
+A worker that was left out as unfit is tried again after ten timeouts, and four times as long each further time, or as soon as more workers make its share smaller.
+Failures of different work abort a run only after 12, and two for each worker.

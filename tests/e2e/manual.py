@@ -82,6 +82,22 @@ def blocks(page, language):
             if name == language]
 
 
+def broken_links(top):
+    """Of the manual in a checkout, or of an installed one."""
+    broken = []
+    for page in (top / page.relative_to(ROOT) for page in [*PAGES, ROOT / "CHANGELOG.md"]):
+        for path, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", page.read_text()):
+            target = page.parent / path if path else page
+            if not target.exists() or anchor and anchor not in anchors(target):
+                broken.append(f"{page.name}: {path}#{anchor}")
+    return broken
+
+
+def anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.M)
+    return [re.sub(r"[^\w -]", "", text.lower()).replace(" ", "-") for text in headings]
+
+
 def commands(page):
     """In the page's order, without prompts or comments."""
     found = []

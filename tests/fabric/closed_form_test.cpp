@@ -1,4 +1,4 @@
-// Results that follow from the model by arithmetic. docs/fabric.md derives them.
+// Results that follow from the model by arithmetic. docs/fidelity.md lists them.
 #include <gtest/gtest.h>
 
 #include <algorithm>

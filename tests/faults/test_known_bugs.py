@@ -1,5 +1,6 @@
-"""The README's known issues. Each script exits with 1 while its bug shows, and with 2 if its set-up fails.
+"""The bugs in docs/known-issues.md.
 
+Each script exits with 1 while its bug shows, and with 2 if its set-up fails.
 With CONTROL=1, those in the areas' folders leave their triggers out.
 """
 import re
@@ -22,7 +23,7 @@ ISOLATED = ("unshare", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "
 
 @pytest.mark.parametrize("name", SCRIPTS)
 def test_a_known_bug(name):
-    assert re.search(rf"^\| `{name}` \|", (ROOT / "README.md").read_text(), re.M)
+    assert re.search(rf"^\| `{name}` \|", (ROOT / "docs/known-issues.md").read_text(), re.M)
     done = subprocess.run([*HEEDING, *ISOLATED, "bash", SCRIPTS[name], SLOWLIGHT], stdin=subprocess.DEVNULL,
                           capture_output=True, text=True, errors="replace", timeout=600)
     if done.returncode == 1:

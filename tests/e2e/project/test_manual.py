@@ -1,4 +1,4 @@
-"""The manual's commands run, its settings exist, and its links lead somewhere."""
+"""The manual's commands run, its settings and messages exist, and its links lead somewhere."""
 import json
 import re
 import subprocess
@@ -7,9 +7,9 @@ import jsonschema
 import pytest
 import yaml
 
-from harness import ROOT, Output, slowlight
+from harness import BUILD, GUESTS, ROOT, Output, slowlight
 from machines import free_port
-from manual import PAGES, blocks, can_run, commands, run_page
+from manual import PAGES, blocks, broken_links, can_run, commands, run_page
 
 SCHEMA = json.loads((ROOT / "docs/experiment.schema.json").read_text())
 
@@ -19,11 +19,13 @@ OUTCOMES = {
                   "results/first-run-1/summary.json": "every flow finished",
                   "figures/99th-percentile-slowdown-background.svg": "<svg"},
     "clusters.md": {"out/summary.json": '"partitions": 2'},
-    "commands.md": {"loads/sweep.csv": "variant=sprayed,traffic.load=0.2,seed=1"},
+    "commands.md": {"first-again/summary.json": "every flow finished"},
     "own-transport.md": {"completions.csv": "0,"},
     "reports.md": {"compare.html": "traffic.load=0.8",
                    "transports.sweep/report.html": "dctcp, traffic.load=0.7",
                    "hpcc.sweep/report.html": '"hpcc"', "degraded-link.sweep/report.html": '"adaptive"'},
+    "sweeps.md": {"loads/sweep.csv": "variant=sprayed,traffic.load=0.2,seed=1",
+                  "again/sweep.csv": "complete"},
     "tutorial.md": {
         "second/summary.json": "every flow finished",
         "figures/against-traffic-load/99th-percentile-slowdown-against-traffic-load-background.svg": "mine"},
@@ -91,11 +93,18 @@ def test_the_defaults_in_the_schema_are_those_that_a_run_fills_in(tmp_path):
         assert default == "auto" or yaml.safe_load(str(default)) == filled_in
 
 
-@pages_where(lambda page: "](" in page.read_text())
-def test_links_lead_somewhere(page):
-    for path, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", page.read_text()):
-        target = page.parent / path if path else page
-        assert target.exists(), path
-        if anchor:
-            headings = re.findall(r"^#+ (.*)", target.read_text(), re.M)
-            assert anchor in [re.sub(r"[^\w -]", "", text.lower()).replace(" ", "-") for text in headings]
+def test_links_lead_somewhere():
+    assert broken_links(ROOT) == []
+
+
+def test_the_readme_leads_to_every_page():
+    listed = re.findall(r"\]\(docs/([\w-]+\.md)", (ROOT / "README.md").read_text())
+    assert set(listed) == {page.name for page in ROOT.glob("docs/*.md")}
+
+
+def test_the_symptoms_are_messages_of_ours():
+    cells = re.findall(r"^\| (.*?) \|", (ROOT / "docs/troubleshooting.md").read_text(), re.M)
+    messages = [text for cell in cells for text in re.findall(r"`([^`]+)`", cell) if " " in text]
+    programs = b"".join(path.read_bytes() for path in (BUILD / "slowlight", GUESTS / "tcp", GUESTS / "hpcc"))
+    assert len(messages) > 20
+    assert [text for text in messages if text.encode() not in programs] == []

@@ -1,4 +1,4 @@
-"""The installed program works outside the checkout, for a user other than root."""
+"""The installed program works outside the checkout, for a user other than root, and has its manual."""
 import json
 import os
 import subprocess
@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import BUILD, ROOT
+from manual import broken_links
 
 NOBODY = {"user": 65534, "group": 65534, "extra_groups": []} if os.geteuid() == 0 else {}
 
@@ -55,5 +56,6 @@ def test_it_runs_and_verifies_a_cut_of_the_reference(put_in_place):
         assert str(ROOT) not in (folder / "out/experiment.yaml").read_text()
         for script in "echo.py", "neighbours.sh":
             call("test", "-x", prefix / "share/doc/slowlight/examples/programs" / script, **user)
+        assert broken_links(prefix / "share/doc/slowlight") == []
         assert "--threads" in (prefix / "share/bash-completion/completions/slowlight").read_text()
         assert "Copyright" in (prefix / "share/doc/slowlight/third-party/libssl-dev").read_text()
