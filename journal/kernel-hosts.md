@@ -80,3 +80,16 @@ its own breakpoints, so after a library had loaded, gdb took one for the program
 
 With it, one flow in 1,669 never finished. The qdisc counts the bytes that it has given to the driver, with every segment's headers, and subtracts those that byte queue
 limits report as sent. Our driver reported a frame's own length, so the difference only grew, and the pacer waited for ever. Real drivers count as the qdisc does.
+
+## Further rules
+
+`default_qdisc_scale` is Slowlight's own. It multiplies the limits of `qdisc`, if that is `fq_codel`, `fq`, `codel` or `pfifo_fast`, so that it holds as many sockets' buffers as in Linux.
+`sfq` cannot hold over 127 packets of a flow. A qdisc that a program sets up keeps the limits that it is given.
+
+The build sees the files around the module's folder, but builds no object outside it. A module that reads by `..` or by an include path outside its folder, or whose
+Makefile reads files itself or runs one of its scripts, is built at every launch. The Makefile of an inner folder counts only if the build opens it.
+
+Requests to a host that is cut off hold their room until they time out. Then one of them is repeated, and the others wait for that host's next reply.
+A request that times out is sent again, and one that arrives twice counts once.
+
+A kernel that waits for the clock in a loop sees time pass in steps of 1 µs after 4,096 looks, or a million with interrupts off.

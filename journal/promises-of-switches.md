@@ -124,3 +124,15 @@ It was interrupted and resumed from a checkpoint on the way, and had one worker'
 - With a pod on several machines the loop between a ToR and the down ports above it crosses a cut, so an exchange gains one link, and the switches stay joined. [The cut by planes](cut-by-planes.md) now makes that two in a fat tree.
 - Lossy acknowledgements under adaptive routing are unrouted, and count for every queue. Counting them by pod would help.
 - One stray joins all upper switches, not only those that it passes.
+
+## What an exchange gains, in full
+
+The *cut by pods* keeps each pod on one machine. It works on a fat tree of any wiring, and on a `graph` that is a Clos: links join only neighbouring tiers, each aggregation switch reaches every ToR of its
+pod, and each core reaches every pod. With two tiers a rack counts as a pod, and the gain is two links less. On any other graph, or with `return_to_sender`, an exchange gains one link.
+
+The *cut by planes* works on a fat tree of three tiers. It keeps only racks and planes whole, so any rack may lie on any machine. A plane is one aggregation switch of each pod, with the cores above them.
+The 16 pods of `fattree-4096.yaml` have 256 racks and 16 planes: on 64 machines, each gets about four racks, and every fourth also a plane.
+
+With a shared buffer, the switches above the ToRs promise after each window how long they cannot pause or refuse a packet, whatever the hosts send. The gain shrinks as their
+buffers fill, is one link while any of them pauses or drops, and then grows again. ToRs may pause at no cost, and under the cut by planes so may cores. PFC's headroom is not shared, so list only the `pfc.priorities` that you use.
+A change of routing costs about two exchanges, and the gain is one link while some packet needs a longer path.

@@ -57,3 +57,11 @@ yet kept across a recovery. What the third copy costs a calm run was not measure
   the run. The workers' image has no shell to change the status, so `--fail-after-notice` does. This has not run on a real cluster.
 - A newcomer to a short-handed run took the third copy of the checkpoint of its own move. When it was paused, the move waited while `status` said
   `running`. It now takes none until it has its share. Any other spare that is paused can still hold up a move so, until the timeout.
+
+## Notice in full
+
+If a commit that the others lack is damaged in the output folder, the run says so, and the worker stays until the run ends.
+It exits with 1 at SIGINT, if it has no coordinator, or if the run aborts first. While a `resume` waits for `--workers`, it waits too, and counts as one of them.
+
+Any number of workers may leave at once. If all do, the coordinator keeps the checkpoint, and waits `--join-timeout` for a worker. Until one joins, the output folder has the only copy
+of the commits. The workers exit with 0 once it has been read back whole, and with 1 if it lacks a commit or has no room for the checkpoint.

@@ -125,3 +125,19 @@ As in Linux:
 | Reordering | A duplicate SACK counts as reordering. After any, SACKs alone grow the window. Without SACK, three duplicates always mean a loss. | Measures how far segments are displaced |
 | A needless timeout | Is found by timestamps and duplicate SACKs | Also by F-RTO |
 | CUBIC | Follows its curve at each acknowledgement. Its clock stops whenever the window is unused, as RFC 9438 says. | At most once a tick; only when nothing is in flight |
+
+## The larger differences in full
+
+| Area | Here | Linux |
+|---|---|---|
+| Offloads | None, so a burst is only what one acknowledgement lets go. `ack_coalescing` stands in for receive offload; with `0us`, every second segment is acknowledged at once. | Sends and receives batches of up to 64 kB |
+| In the NIC | A connection keeps two packets there, and small writes merge only beyond those | A millisecond's worth, and at least two batches; a small write waits while any is queued |
+| After a mark | Until it has nothing left to send, an unpaced connection delays each burst by a seeded draw of up to its round trip over its window, or over 16. So flows keep no fixed phase. | Interrupts and scheduling vary the timing |
+| Timers | Exact. The reordering timer never outlasts the timeout. | Rounded up to ticks of 1 to 10 ms |
+| Handshake | The first timeout is 5 × `min_rto` or twice the network's longest round trip, up to 1 s. A repeated SYN still asks for ECN. No SYN cookies. | 1 s, and then 3 s for the first data. It stops asking. |
+| Receive window | All of `buffer` from the first round trip. It counts payload only. | Starts at 64 kB and grows with the reader's pace, to 3 MB. It counts memory. |
+| Send buffer | Twice the congestion window and at least 128 KiB, so it shrinks again | Larger, and never shrinks |
+| DCTCP | Halves for every loss, as RFC 8257 says. α has 20 bits. | Not for a timeout while reducing for marks, and by α for a loss that a probe repairs. 10 bits. |
+| Memory of a path | None between connections. The least round trip is never forgotten. | Keeps a host's round trip and reordering; forgets the least after 5 minutes |
+| `TCP_INFO` | The delivery rate is sampled once a round trip. `tcpi_probes` counts only keep-alives. `tcpi_reordering`, `rcv_mss`, `rcv_space` and `rcv_ssthresh` are constant. | At each acknowledgement; they adapt |
+| Missing | Urgent data, Fast Open, `TCP_DEFER_ACCEPT`, timestamping of stream data, other congestion controls | |

@@ -122,3 +122,7 @@ host (the last used first), and puts one flow on it at a time. Once its host's f
 So a handshake is timed only in a burst or a backlog beyond that, and in a flow that starts before one can have ended: nothing is sent before the
 programs start, so leave a round trip for it, as `traffic.start` does, and about ten calls for each connection. With `--per-flow 1` each flow opens its own connection at its start, and pays for the
 handshake. The player also runs natively.
+
+## The flow player's limits
+
+At most 16,384 connections are open to one host. After 8,192 have been closed, further ones are reset, so that `TIME_WAIT` cannot use up the ports. `--payload` limits the segments, if it is given.
