@@ -149,7 +149,8 @@ def lay_out_checkout(folder, page):
         cut_down(example)
     shutil.copy(folder / "examples/first.yaml", folder / "experiment.yaml")
     shutil.copy(GUESTS / "transport", folder / "my-transport")
-    shown = {name[1]: text for text in blocks(page, "yaml") if (name := re.match(r"# (\S+\.yaml)\n", text))}
+    shown = {name[1]: text for text in blocks(page, "yaml") + blocks(page, "c")
+             if (name := re.match(r"(?:#|//) (\S+\.(yaml|c))\n", text))}
     (folder / "bin").mkdir()
     for name, text in {**FILES, **shown}.items():
         (folder / name).write_text(text)

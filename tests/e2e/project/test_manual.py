@@ -20,6 +20,8 @@ OUTCOMES = {
                   "figures/99th-percentile-slowdown-background.svg": "<svg"},
     "clusters.md": {"out/summary.json": '"partitions": 2'},
     "commands.md": {"first-again/summary.json": "every flow finished"},
+    "own-rdma-transport.md": {"aimd/summary.json": "every flow finished"},
+    "own-switch.md": {"shortest/summary.json": "every flow finished"},
     "own-transport.md": {"completions.csv": "0,"},
     "reports.md": {"compare.html": "traffic.load=0.8",
                    "transports.sweep/report.html": "dctcp, traffic.load=0.7",
