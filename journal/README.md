@@ -20,6 +20,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Where a window goes on sixteen separate machines](sixteen-machines.md)
 - [Where a round goes on 64 separate machines](sixty-four-machines.md)
 - [Inside a round: sleeping cores, futile trades, and working ahead](inside-a-round.md)
+- [When threads trade cores, and why the reference had become slower](trading-cores.md)
 - [One model for `plan`, `--workers auto` and the advice](one-model.md)
 - [Running on the calm machines](calm-machines.md)
 - [Eight hundred machines](eight-hundred-machines.md)

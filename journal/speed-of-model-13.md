@@ -61,7 +61,7 @@ This was another sitting. The cores waited 12, 4 and 1 s in 66127a4c's rounds, a
 
 Linux's digest was expected to move, since its log lost a line about the image's size. The two runs' tables were not compared here.
 
-## The reference is slower, and the cause is not known
+## The reference is slower
 
 It was slower than model 12 in every round: 1.08, 1.04 and 1.24 times. It is not fixed, and no commit between the two was timed or profiled.
 
@@ -70,4 +70,4 @@ It was slower than model 12 in every round: 1.08, 1.04 and 1.24 times. It is not
   But a wait is that of a whole round, and may have fallen in another case.
 - So the first suspect is 9c315942's `TradeRule`, which stops threads from trading cores with an overdue task for up to 2 s. The second is f3f71ca5's `kQuickHandOverNs`, which applies here and [was not timed on dense runs](sparse-runs.md).
 
-The next step is to time `reference-10ms` on a quiet machine with each of the two taken out.
+It was [the first of the two](trading-cores.md).

@@ -24,7 +24,7 @@ void lower_atomically(VirtualTime& earliest, VirtualTime time) {
 }  // namespace
 
 Bands::Bands(Partition& partition, ThreadPool& pool)
-    : partition_(partition), pool_(pool), threads_(pool.size()), regrouper_(partition) {
+    : PartitionJob(partition, pool), threads_(pool.size()), regrouper_(partition) {
   adopt_groups();
 }
 
@@ -124,10 +124,8 @@ void Bands::run_task(Task task, unsigned thread) {
   Thread& own = threads_[thread];
   ThreadState& state = partition_.threads[thread];
   Load& load = loads_[task.group];
-  own.running_hosts.store(task.has_hosts ? task.group : kNoGroup, std::memory_order_relaxed);
   partition_.collect_mail(task.group);
   run_group(partition_, task.group, bands_[band_of_[task.group]].horizon, state);
-  own.running_hosts.store(kNoGroup, std::memory_order_relaxed);
   lower_atomically(partition_.nexts[task.group], partition_.groups[task.group].own_next());
   const uint64_t took_ns = account_for_run(partition_, task.group, state, own.now);
   load.usual_ns = usual_after(load.usual_ns, took_ns);
@@ -148,16 +146,6 @@ void Bands::send_mail(Band& band, unsigned thread) {
     lower_atomically(band.sent[to], mail.earliest);
   }
   state.new_mail.clear();
-}
-
-void Bands::trade(unsigned helper, unsigned stalled) {
-  threads_[helper].stalled_hosts = threads_[stalled].running_hosts;
-}
-
-void Bands::attract(unsigned helper) {
-  if (threads_[helper].stalled_hosts == kNoGroup) return;
-  for (const ElementId id : (*partition_.grouping)[threads_[helper].stalled_hosts].elements)
-    partition_.hosts.attract(host_of_element(id));
 }
 
 }  // namespace slowlight

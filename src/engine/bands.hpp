@@ -13,13 +13,13 @@
 
 #include <atomic>
 
+#include "engine/partition_job.hpp"
 #include "engine/regrouper.hpp"
 #include "engine/task_desk.hpp"
-#include "engine/thread_pool.hpp"
 
 namespace slowlight {
 
-class Bands final : private ThreadPool::Job {
+class Bands final : private PartitionJob {
  public:
   Bands(Partition& partition, ThreadPool& pool);
 
@@ -34,7 +34,6 @@ class Bands final : private ThreadPool::Job {
  private:
   using Clock = ThreadPool::Clock;
   using Task = TaskDesk::Task;
-  static constexpr GroupId kNoGroup = UINT32_MAX;
 
   struct alignas(64) Band {
     GroupId first = 0, end = 0;
@@ -52,7 +51,6 @@ class Bands final : private ThreadPool::Job {
   struct alignas(64) Thread {
     TaskDesk desk;
     std::atomic<bool> is_here = false;  // in perform()
-    std::atomic<GroupId> running_hosts = kNoGroup;
 
     // Its own.
     alignas(64) Clock::time_point now;
@@ -60,7 +58,6 @@ class Bands final : private ThreadPool::Job {
     std::vector<UnitId> started, ended;
     std::vector<Task> tasks;
     std::vector<unsigned> called;
-    GroupId stalled_hosts = kNoGroup;  // of the thread that this one is trading cores with
   };
 
   bool take(unsigned thread) override;
@@ -69,8 +66,6 @@ class Bands final : private ThreadPool::Job {
   bool has_tasks() const override { return taking_part_ == 0 && !is_over_; }
   std::optional<Clock::duration> expected(unsigned /*thread*/) const override { return Clock::duration{}; }
   Clock::time_point expected_end(unsigned thread) const override { return threads_[thread].desk.free_at(); }
-  void trade(unsigned helper, unsigned stalled) override;
-  void attract(unsigned helper) override;
 
   // bands.cpp
   void take_part(unsigned thread);
@@ -90,8 +85,6 @@ class Bands final : private ThreadPool::Job {
   void call_helpers(unsigned thread, uint64_t waiting_ns);
   void review(Clock::time_point now);
 
-  Partition& partition_;
-  ThreadPool& pool_;
   std::vector<Thread> threads_;
   std::vector<Band> bands_;
   std::vector<Load> loads_;        // by group

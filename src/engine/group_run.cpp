@@ -314,7 +314,9 @@ void run_group(Partition& partition, GroupId group, VirtualTime horizon, ThreadS
   GroupRun run(partition, group, horizon, thread);
   run.find_work();
   if ((*partition.grouping)[group].stage == Stage::kHost) {
+    thread.running_hosts.store(group, std::memory_order_relaxed);
     run.run_hosts();
+    thread.running_hosts.store(ThreadState::kNoGroup, std::memory_order_relaxed);
   } else {
     run.run_switches();
   }

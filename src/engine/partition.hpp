@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <memory>
 
@@ -44,7 +45,10 @@ struct NewMail {
 
 // What belongs to one thread.
 struct alignas(64) ThreadState {
+  static constexpr GroupId kNoGroup = UINT32_MAX;
+
   unsigned number = 0;
+  std::atomic<GroupId> running_hosts = kNoGroup;  // any thread may read this
   Workspace workspace;
   Agenda agenda;
 

@@ -8,7 +8,7 @@
 namespace slowlight {
 
 Shards::Shards(Partition& partition, ThreadPool& pool)
-    : partition_(partition), pool_(pool), regrouper_(partition), shards_(pool.size()) {
+    : PartitionJob(partition, pool), regrouper_(partition), shards_(pool.size()) {
   adopt_groups();
 }
 
@@ -158,9 +158,7 @@ void Shards::run_task(const Task& task, Shard& shard, ThreadState& thread) {
   const GroupState& group = partition_.groups[task.group];
   VirtualTime next = group.own_next();
   while (next < cap_) {
-    shard.running.store(task.assignment.has_hosts ? task.group : kNoGroup, std::memory_order_relaxed);
     run_group(partition_, task.group, next < first_horizon_ ? first_horizon_ : cap_, thread);
-    shard.running.store(kNoGroup, std::memory_order_relaxed);
     shard.results.push_back({task.group, account_for_run(partition_, task.group, thread, shard.now)});
     next = group.own_next();
   }
@@ -194,13 +192,6 @@ void Shards::trade(unsigned helper, unsigned stalled) {
   for (Assignment& assignment : assignments_) {
     if (assignment.home == helper || assignment.home == stalled) assignment.home ^= helper ^ stalled;
   }
-  shards_[helper].stalled = shards_[stalled].running;
-}
-
-void Shards::attract(unsigned helper) {
-  if (shards_[helper].stalled == kNoGroup) return;
-  for (const ElementId id : (*partition_.grouping)[shards_[helper].stalled].elements)
-    partition_.hosts.attract(host_of_element(id));
 }
 
 }  // namespace slowlight

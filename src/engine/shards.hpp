@@ -11,12 +11,12 @@
 
 #include <atomic>
 
+#include "engine/partition_job.hpp"
 #include "engine/regrouper.hpp"
-#include "engine/thread_pool.hpp"
 
 namespace slowlight {
 
-class Shards final : private ThreadPool::Job {
+class Shards final : private PartitionJob {
  public:
   Shards(Partition& partition, ThreadPool& pool);
 
@@ -25,7 +25,6 @@ class Shards final : private ThreadPool::Job {
 
  private:
   using Clock = ThreadPool::Clock;
-  static constexpr GroupId kNoGroup = UINT32_MAX;
 
   struct Assignment {
     uint32_t usual_ns = 0;  // of a run
@@ -55,14 +54,12 @@ class Shards final : private ThreadPool::Job {
   struct alignas(64) Shard {
     std::atomic<Range> left;                 // the tasks that nobody has taken
     std::atomic<Clock::time_point> free_at;  // when its running task should end
-    std::atomic<GroupId> running = kNoGroup;
-    std::vector<Task> tasks;  // of this window
-    uint64_t load_ns = 0;     // what they usually take
+    std::vector<Task> tasks;                 // of this window
+    uint64_t load_ns = 0;                    // what they usually take
 
     // Under the pool's lock.
     bool has_come = false;  // or another thread has, in its place
     unsigned stands_for = 0;
-    GroupId stalled = kNoGroup;  // the hosts of the thread that this one is trading cores with
 
     // Its thread's own.
     alignas(64) std::vector<Result> results;
@@ -75,7 +72,6 @@ class Shards final : private ThreadPool::Job {
   bool has_tasks() const override;
   std::optional<Clock::duration> expected(unsigned thread) const override;
   void trade(unsigned helper, unsigned stalled) override;
-  void attract(unsigned helper) override;
 
   void adopt_groups();
   void plan();
@@ -88,8 +84,6 @@ class Shards final : private ThreadPool::Job {
   void run_task(const Task& task, Shard& shard, ThreadState& thread);
   void send_mail(ThreadState& thread);
 
-  Partition& partition_;
-  ThreadPool& pool_;
   Regrouper regrouper_;
   std::vector<Assignment> assignments_;  // by group
   GroupId host_groups_ = 0;              // which come first

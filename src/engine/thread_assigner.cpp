@@ -25,8 +25,7 @@ constexpr uint32_t kIdlePasses = 4;
 }  // namespace
 
 ThreadAssigner::ThreadAssigner(Partition& partition, ThreadPool& pool)
-    : partition_(partition),
-      pool_(pool),
+    : PartitionJob(partition, pool),
       hand_over_ns_(partition.owns_all() && pool.has_own_cores() ? kQuickHandOverNs : kHandOverNs),
       regrouper_(partition),
       tasks_(pool.size()),
@@ -256,22 +255,10 @@ void ThreadAssigner::trade(unsigned helper, unsigned stalled) {
   }
   std::swap(desks_[helper], desks_[stalled]);
   std::swap(desks_[helper].free_at, desks_[stalled].free_at);
-  tasks_[helper].stalled_hosts.clear();
   for (const UnitRun& run : tasks_[stalled].runs) {
-    if (!run.has_hosts) continue;
-    reassign(assignments_[run.unit], stalled, assignments_[run.unit].load_ns);
-    for (const GroupId id : partition_.grouping->units()[run.unit].members()) {
-      const Grouping::Group& member = (*partition_.grouping)[id];
-      if (member.stage == Stage::kHost) tasks_[helper].stalled_hosts.emplace_back(member.elements);
-    }
+    if (run.has_hosts) reassign(assignments_[run.unit], stalled, assignments_[run.unit].load_ns);
   }
   if (has_tasks()) wake_threads(helper);
-}
-
-void ThreadAssigner::attract(unsigned helper) {
-  for (const std::span<const ElementId> hosts : tasks_[helper].stalled_hosts) {
-    for (const ElementId id : hosts) partition_.hosts.attract(host_of_element(id));
-  }
 }
 
 void ThreadAssigner::perform(unsigned thread) {

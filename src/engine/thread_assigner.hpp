@@ -12,13 +12,13 @@
 // while all threads have plenty, many of them take several short units as one task.
 #pragma once
 
+#include "engine/partition_job.hpp"
 #include "engine/regrouper.hpp"
-#include "engine/thread_pool.hpp"
 #include "engine/unit_run.hpp"
 
 namespace slowlight {
 
-class ThreadAssigner final : private ThreadPool::Job {
+class ThreadAssigner final : private PartitionJob {
  public:
   ThreadAssigner(Partition& partition, ThreadPool& pool);
 
@@ -34,8 +34,6 @@ class ThreadAssigner final : private ThreadPool::Job {
 
   struct alignas(64) Task {
     std::vector<UnitRun> runs;  // none once it is over
-    std::vector<std::span<const ElementId>>
-        stalled_hosts;  // of the thread that this one is trading cores with
     uint64_t cost_ns = 0;
   };
 
@@ -77,7 +75,6 @@ class ThreadAssigner final : private ThreadPool::Job {
   bool has_tasks() const override;
   std::optional<Clock::duration> expected(unsigned thread) const override;
   void trade(unsigned helper, unsigned stalled) override;
-  void attract(unsigned helper) override;
 
   void adopt_groups();
   uint32_t cost_ns(UnitId unit) const;
@@ -94,8 +91,6 @@ class ThreadAssigner final : private ThreadPool::Job {
   void start(unsigned thread, Desk& desk);
   void finish_run(UnitRun& run);
 
-  Partition& partition_;
-  ThreadPool& pool_;
   const uint32_t hand_over_ns_;
   Regrouper regrouper_;                  // no task starts while it is due
   std::vector<Assignment> assignments_;  // by unit

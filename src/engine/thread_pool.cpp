@@ -99,7 +99,8 @@ ThreadPool::ThreadPool(unsigned threads, bool pin)
       threads_(threads),
       dues_(threads, kResting),
       deadlines_(threads, kResting),
-      core_of_(cores_.chosen()) {
+      core_of_(cores_.chosen()),
+      trades_(threads) {
   keep_awake({});
   try {
     for (unsigned thread = 1; thread < threads; ++thread) {
@@ -200,7 +201,7 @@ bool ThreadPool::help_overdue(unsigned thread, Held& held) {
   if (!trades_.allows(now_)) return false;
   Job& job = *job_;
   const auto is_overdue = [&](unsigned other) {
-    if (deadlines_[other] > now_) return false;
+    if (deadlines_[other] > now_ || threads_[other].is_helped) return false;
     const Clock::time_point deadline = job.expected_end(other) + kGrace;
     if (deadline <= now_) return true;
     threads_[other].allowance = kGrace;
@@ -214,15 +215,18 @@ bool ThreadPool::help_overdue(unsigned thread, Held& held) {
   std::swap(core_of_[thread], core_of_[stalled]);
   const int core = core_of_[stalled];
   dues_[thread] = Clock::time_point::min();
+  threads_[stalled].is_helped = true;
   job.trade(thread, stalled);
+  const Clock::time_point began = now_;
   ++performing_;
   unlock_and_wake(thread, held);
   const uint64_t slept = thread_switches().slept;
   Cores::pin(threads_[stalled].handle, core);
-  job.attract(thread);
+  job.attract(stalled);
   const bool was_running = thread_switches().slept != slept;  // the kernel moves any other without a wait
   held = lock();
-  trades_.on_trade(Clock::now(), was_running);
+  threads_[stalled].is_helped = false;
+  if (was_running) trades_.on_trade_in_vain(began, Clock::now());
   --performing_;
   return true;
 }

@@ -48,7 +48,7 @@ class ThreadPool {
     virtual void trade(unsigned /*helper*/, unsigned /*stalled*/) {}
 
     // Then, from `helper` on its old core: brings there whatever else the stalled task runs on.
-    virtual void attract(unsigned /*helper*/) {}
+    virtual void attract(unsigned /*stalled*/) {}
   };
 
   ThreadPool(unsigned threads, bool pin);
@@ -112,7 +112,8 @@ class ThreadPool {
     alignas(64) std::vector<unsigned> to_wake;  // once this thread has let go of the lock
     std::thread owner;
     pthread_t handle{};
-    unsigned timeouts = 0;  // since it was last woken or had a task
+    unsigned timeouts = 0;   // since it was last woken or had a task
+    bool is_helped = false;  // by one thread at a time, since that one may be stuck too
     Clock::time_point spin_end;
     Clock::duration allowance{};  // for its task, before it is overdue; doubles with each trade
   };

@@ -1,8 +1,9 @@
 // Says when threads may trade cores with an overdue task (thread_pool.hpp). No I/O.
 //
 // A trade helps only a task that waits behind another program. It is in vain if the kernel takes the task to
-// be running: that one is slow, or a hypervisor has taken its core. The helper is then stuck until the core
-// is back, and follows the task there. So trades become ever rarer while most are in vain.
+// be running: that one is slow, or a hypervisor has taken its core. The first costs little, and is usual. In
+// the second the helper is stuck until the core is back. So trades pause after one that was in vain, for just
+// so long that such trades take a small part of the threads' time. See journal/trading-cores.md.
 #pragma once
 
 #include <algorithm>
@@ -15,19 +16,20 @@ class TradeRule {
  public:
   using Clock = std::chrono::steady_clock;
 
+  explicit TradeRule(unsigned threads) : threads_(threads) {}
+
   bool allows(Clock::time_point now) const { return now >= allows_from_; }
 
-  void on_trade(Clock::time_point ended, bool was_in_vain) {
-    pause_ = was_in_vain ? std::min(2 * pause_ + kPauseStep, kPauseMax) : pause_ / kEasing;
-    if (was_in_vain) allows_from_ = ended + pause_;
+  void on_trade_in_vain(Clock::time_point began, Clock::time_point ended) {
+    allows_from_ =
+        std::max(allows_from_, ended + std::min((ended - began) * kTimeParts / threads_, kPauseMax));
   }
 
  private:
-  static constexpr Clock::duration kPauseStep = 1ms;
+  static constexpr int kTimeParts = 100;
   static constexpr Clock::duration kPauseMax = 2s;  // for which a new competitor may go unnoticed
-  static constexpr int kEasing = 4;                 // so one trade in three must help
 
-  Clock::duration pause_{};
+  unsigned threads_;
   Clock::time_point allows_from_;
 };
 

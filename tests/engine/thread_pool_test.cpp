@@ -26,7 +26,7 @@ class StuckJob final : public ThreadPool::Job {
   void finish(unsigned /*thread*/) override {}
   bool has_tasks() const override { return !taken_; }
   std::optional<ThreadPool::Clock::duration> expected(unsigned /*thread*/) const override { return 0s; }
-  void attract(unsigned /*helper*/) override {
+  void attract(unsigned /*stalled*/) override {
     {
       const std::scoped_lock lock(mutex_);
       if (ended_on < 0) offered.push_back(sched_getcpu());
@@ -56,21 +56,70 @@ TEST(ThreadPool, an_overdue_task_gets_the_core_of_a_free_thread) {
   FAIL() << "the task never ended on the core that it was given";
 }
 
-// The trades in a minute, if a task is overdue every millisecond and so many in ten are only slow.
-int trades_made(TradeRule& rule, TradeRule::Clock::time_point& now, int in_vain_of_ten) {
+// The trades in a minute, if a task is overdue 1 ms after each, and all are in vain and last so long.
+int trades_made(unsigned threads, TradeRule::Clock::duration length) {
+  TradeRule rule(threads);
   int trades = 0;
-  for (const auto end = now + 60s; now < end; now += 1ms) {
-    if (rule.allows(now)) rule.on_trade(now, trades++ * 7 % 10 < in_vain_of_ten);
+  for (TradeRule::Clock::time_point now; now.time_since_epoch() < 60s; now += 1ms) {
+    if (!rule.allows(now)) continue;
+    rule.on_trade_in_vain(now, now + length);
+    now += length;
+    ++trades;
   }
   return trades;
 }
 
-TEST(TradeRule, trades_die_down_while_a_hypervisor_takes_the_cores_and_come_back_for_a_competitor) {
-  TradeRule rule;
-  TradeRule::Clock::time_point now;
-  EXPECT_LT(trades_made(rule, now, 10), 50);
-  EXPECT_LT(trades_made(rule, now, 9), 100);
-  EXPECT_GT(trades_made(rule, now, 3), 30'000);
+TEST(TradeRule, helpers_are_stuck_on_stolen_cores_for_a_hundredth_of_the_time) {
+  for (const unsigned threads : {2, 4, 32}) EXPECT_LT(trades_made(threads, 10ms) * 10ms, threads * 600ms);
+  EXPECT_GE(trades_made(2, 1s), 20);  // a competitor that comes later is still found
+}
+
+// As when programs are loaded. The coordinator takes cores soon after.
+TEST(TradeRule, tasks_that_are_only_slow_do_not_stop_trades) { EXPECT_GT(trades_made(32, 100us), 50'000); }
+
+// One task, whose helpers stay in attract() as on a stolen core, until another thread has looked for work
+// long after the task was overdue again.
+class StolenJob final : public ThreadPool::Job {
+ public:
+  explicit StolenJob(ThreadPool& pool) : pool_(pool) {}
+
+  bool take(unsigned /*thread*/) override {
+    if (std::exchange(is_taken_, true)) {
+      if (helpers == 0) unhelped_at_ = pool_.now();
+      if (pool_.now() > unhelped_at_ + 20ms) is_back_ = true;
+      return false;
+    }
+    unhelped_at_ = pool_.now();
+    for (unsigned other = 1; other < pool_.size(); ++other) pool_.wake(other);
+    return true;
+  }
+  void perform(unsigned /*thread*/) override { await_core(); }
+  void finish(unsigned /*thread*/) override {}
+  bool has_tasks() const override { return !is_taken_; }
+  std::optional<ThreadPool::Clock::duration> expected(unsigned /*thread*/) const override { return 0s; }
+  void attract(unsigned /*stalled*/) override {
+    if (!is_back_ && ++helpers > 1) is_back_ = true;
+    await_core();
+  }
+
+  std::atomic<int> helpers = 0;
+
+ private:
+  void await_core() const {
+    while (!is_back_) std::this_thread::sleep_for(1ms);
+  }
+
+  ThreadPool& pool_;
+  bool is_taken_ = false;
+  ThreadPool::Clock::time_point unhelped_at_;
+  std::atomic<bool> is_back_ = false;
+};
+
+TEST(ThreadPool, a_stalled_task_holds_up_one_helper_at_most) {
+  ThreadPool pool(4, true);
+  StolenJob job(pool);
+  pool.run(job);
+  EXPECT_EQ(job.helpers, 1);
 }
 
 TEST(ThreadPool, the_others_begin_while_the_caller_is_occupied_and_end_before_its_failure_comes_out) {
