@@ -82,6 +82,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [The NIC and the UDP path](host-network.md)
 - [IPv6 in IPv4's clothes](ipv6.md)
 - [Hosts that differ: clocks and drawn delays](clocks-that-differ.md)
+- [Hosts that pause and crash](pauses-and-crashes.md)
 - [Sharing a NIC between a host's sockets](nic-sharing.md)
 - [Where a second stack joins a host](stack-seam.md)
 - [Linux's own stack on every host](kernel-hosts.md)

@@ -20,4 +20,4 @@ packets during a stall, and none overtakes, so all wait nearly as long as the sl
 Linux's stack did not allow even for a fixed delay: 40 µs left it 40 Gb/s, and 200 µs 10. Raising `nic_queue` alone changed nothing. A byte queue limit grows only when all that it let through has left between two
 interrupts, which a long delay prevents. So the limit now has a floor.
 
-f92a4793 also draws `call_cost`, and has pauses and crashes. They are not in the tree.
+f92a4793 also draws `call_cost`, which is not in the tree. [Pauses and crashes](pauses-and-crashes.md) have their own page.

@@ -110,6 +110,7 @@ struct Settings {
   Extent spraying, marking, trimming;
   Nanos load_from, load_to;                      // see reports.hpp
   Nanos goodput_from, goodput_to, goodput_step;  // likewise
+  Nanos longest_pause;                           // for which this host will stand still
   std::vector<Path> paths;                       // by first host, from 0
 
   // Set by for_nic().

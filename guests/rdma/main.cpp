@@ -25,7 +25,8 @@ constexpr uint32_t kFirstOwn = Messages::kLowestKey + 1, kShared = 1 << 23;  // 
 // for the sender's eight tries, of up to two timeouts each.
 constexpr int kLingeringTimeouts = 16;
 
-// Connections are made in batches, from this long to twice as long before they are needed.
+// Connections are made in batches, from this long to twice as long before they are needed. A host that
+// pauses makes them earlier by that much, or a flow would find none and wait for a timeout.
 constexpr Nanos kAhead = 200'000;
 
 // The list leaves it out if hosts have one NIC, whose addresses count up.
@@ -41,6 +42,7 @@ class RdmaPlayer {
       : host_(settings.index),
         options_(options),
         polls_(polls),
+        ahead_(kAhead + settings.longest_pause),
         player_(settings),
         messages_(settings, message_bytes, options.priority) {
     for (FlowList::Cursor flows = later_; in_use_.size() < player_.list().own_nic_count();) {
@@ -63,7 +65,7 @@ class RdmaPlayer {
       for (; const Flow* flow = player_.take_due(now); was_busy = true) start(*flow);
       was_busy |= post_ahead();
       const Nanos next =
-          was_busy ? now : std::min(player_.next_start(), foreseen_ ? foreseen_->start - kAhead : kNever);
+          was_busy ? now : std::min(player_.next_start(), foreseen_ ? foreseen_->start - ahead_ : kNever);
       polls_ ? poll_until(next) : sleep_for(next - now);
     }
   }
@@ -146,7 +148,7 @@ class RdmaPlayer {
 
   // Makes the connections that are needed soon after `time`. Returns whether it has posted receives.
   bool prepare(Nanos time, Nanos now) {
-    while (foreseen_ && foreseen_->start - 2 * kAhead <= time) prepare_next(now);
+    while (foreseen_ && foreseen_->start - ahead_ - kAhead <= time) prepare_next(now);
     bool has_posted = false;
     for (Device* device : in_use_) has_posted |= device->post_receives();
     return has_posted;
@@ -241,6 +243,7 @@ class RdmaPlayer {
   const uint32_t host_;
   const PairOptions options_;
   const bool polls_;
+  const Nanos ahead_;
   const int epoll_ = must(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
   FlowPlayer player_;
   Messages messages_;

@@ -33,7 +33,7 @@ struct KernelConfig {
   Duration interrupt_delay;
   bool segmentation_offload;
   bool receive_offload;
-  bool notes_payloads;  // false in tests that compare with every byte being copied
+  bool notes_payloads;  // false on a host that crashes, and in tests that compare with plain copies
 };
 
 namespace block {

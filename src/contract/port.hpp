@@ -22,6 +22,7 @@
 #include "contract/footprint.hpp"
 #include "contract/goodput.hpp"
 #include "contract/net_settings.hpp"
+#include "contract/outages.hpp"
 #include "contract/spread.hpp"
 #include "contract/tcp_sample.hpp"
 
@@ -165,6 +166,7 @@ struct HostConfig {
   bool has_ipv6 = false;
   HostClock clock;
   Spreads spreads;
+  const Outages* outages = nullptr;  // null if it has none
 
   bool has_route(uint32_t from, uint32_t to) const { return from == to || (reaches[from] >> to & 1) != 0; }
   bool has(NicId nic) const { return host_of(nic) < host_count && index_of(nic) < nics; }

@@ -5,6 +5,7 @@
 
 #include "experiment/experiment.hpp"
 #include "experiment/limits.hpp"
+#include "experiment/units.hpp"
 #include "traffic/pattern.hpp"
 #include "traffic/portable_math.hpp"
 
@@ -59,10 +60,11 @@ void read_repetition(const Setting& entry, FaultRule& rule) {
 
 FaultRule read_rule(const Setting& entry, const Topology& topology, VirtualTime stop) {
   entry.allow_keys({"link", "switch", "links", "share", "at", "until", "every", "for", "timing", "redraw",
-                    "down", "rate", "loss", "reroute"});
-  if (!entry.at_most_one_of({"link", "switch", "links"})) {
+                    "down", "rate", "loss", "reroute", "host", "pause", "crash"});
+  if (!entry.at_most_one_of({"link", "switch", "links", "host"})) {
     entry.fail(
-        "needs either `link` or `switch`, or `links` and their `share`.\nFor example `link: tor0<>agg0.1` or "
+        "needs either `link` or `switch`, or `links` and their `share`, or `host`.\nFor example `link: "
+        "tor0<>agg0.1` or "
         "`switch: core3`.");
   }
   const auto require_beside = [&](std::string_view needed, Setting::Names keys) {
@@ -71,6 +73,7 @@ FaultRule read_rule(const Setting& entry, const Topology& topology, VirtualTime 
     }
   };
   require_beside("links", {"share", "redraw"});
+  require_beside("host", {"pause", "crash"});
   require_beside("every", {"for", "timing", "redraw"});
   FaultRule rule;
   if (entry["links"]) rule.fault.links = read_share(entry, topology, rule);
@@ -89,6 +92,7 @@ class FaultDrawer {
   void draw(const FaultRule& rule, const Setting& entry) {
     constexpr uint64_t kFaultStreams = 0x6661'756c'7473;  // "faults"
     const uint64_t key = mix(experiment_.seed, kFaultStreams, rule.fault.drawn_by.value());
+    if (rule.is_random && !rule.fault.hosts.empty()) return draw_for_each_host(rule, entry, key);
     if (!rule.among) return add_episodes(rule, entry, key, [&] { return rule.fault.links; });
     if (rule.cables == 0) return;
     const std::vector<LinkId> all = cables_of_kind(topology_, *rule.among);
@@ -110,6 +114,14 @@ class FaultDrawer {
   }
 
  private:
+  void draw_for_each_host(const FaultRule& rule, const Setting& entry, uint64_t key) {
+    FaultRule own = rule;
+    for (const HostId host : rule.fault.hosts) {
+      strike_hosts({host}, topology_, own.fault);
+      add_episodes(own, entry, mix(key, host), [&] { return own.fault.links; });
+    }
+  }
+
   void add_episodes(const FaultRule& rule, const Setting& entry, uint64_t key, const auto& next_links) {
     const VirtualTime end = std::min(rule.fault.until, experiment_.stop);
     Random random(key);
@@ -123,6 +135,7 @@ class FaultDrawer {
     if (rule.is_random) fault.from += gap();
     for (; fault.from < end; fault.from = std::min(fault.until, end) + gap()) {
       if (rule.every > 0s) fault.until = std::min(fault.from + rule.length, rule.fault.until);
+      if (fault.is_crash() && fault.until - fault.from < experiment_.base_round_trip) break;
       fault.links = next_links();
       add(fault, entry);
     }
@@ -131,14 +144,14 @@ class FaultDrawer {
   void add(const Fault& fault, const Setting& entry) {
     const auto require = [&](uint64_t count, uint64_t most, std::string_view what) {
       if (count <= most) return;
-      entry.fail(
-          "brings the {} past the limit of {}.\nGive an earlier `until`, raise `every`, or lower `share`.",
-          what, most);
+      entry.fail("brings the {} past the limit of {}.\nGive an earlier `until`, raise `every`, or {}.", what,
+                 most, fault.hosts.empty() ? "lower `share`" : "name fewer hosts");
     };
     experiment_.faults.push_back(fault);
     require(experiment_.faults.size(), kEpisodesMax, "episodes of all faults");
     require(outages_ += fault.is_down(), kOutagesMax, "episodes in which something is down");
-    require(links_ += fault.links.size(), kEpisodeLinksMax, "links of all episodes");
+    require(links_ += std::max(fault.links.size(), fault.hosts.size()), kEpisodeLinksMax,
+            fault.links.empty() ? "hosts of all episodes" : "links of all episodes");
   }
 
   const Topology& topology_;
@@ -146,7 +159,32 @@ class FaultDrawer {
   uint64_t outages_ = 0, links_ = 0;
 };
 
+// What a NIC has taken over from its host by then must not outlast the outage.
+void check_length_of_crash(const Setting& entry, const FaultRule& rule, Duration round_trip) {
+  const bool repeats = rule.every > 0s;
+  if ((repeats ? rule.length : rule.fault.until - rule.fault.from) >= round_trip) return;
+  entry[repeats ? "for" : "until"].fail(
+      "ends a crash within the network's round trip.\nLet it last {} or more.", format_duration(round_trip));
+}
+
 }  // namespace
+
+void refuse_restarts_of_players(const Setting& section, const Experiment& experiment) {
+  if (!experiment.traffic) return;
+  for (const Setting& entry : section.items()) {
+    if (!entry["crash"] || !entry["crash"].boolean() || (!entry["until"] && !entry["for"])) continue;
+    const std::vector<HostId> hosts = entry["host"].hosts(experiment.traffic->hosts);
+    for (const ProgramSettings& program : experiment.programs) {
+      const auto own = std::ranges::find_if(
+          hosts, [&](HostId host) { return std::ranges::binary_search(program.hosts, host); });
+      if (own == hosts.end() || !uses_placeholder({program}, "flows")) continue;
+      entry.fail(
+          "restarts h{}, whose program would then play its {{flows}} a second time.\nRemove `until`, `every` "
+          "and `for`, so that it stays down, or pause it.",
+          own->number);
+    }
+  }
+}
 
 void read_faults(const Setting& section, const Topology& topology, Experiment& experiment) {
   const std::vector<Setting> entries = section.items();
@@ -155,6 +193,7 @@ void read_faults(const Setting& section, const Topology& topology, Experiment& e
   FaultDrawer drawer(topology, experiment);
   for (uint32_t place = 0; place < entries.size(); ++place) {
     FaultRule rule = read_rule(entries[place], topology, experiment.stop);
+    if (rule.fault.is_crash()) check_length_of_crash(entries[place], rule, experiment.base_round_trip);
     if (rule.among || rule.every > 0s) {
       rule.fault.drawn_by = place;
       drawer.draw(experiment.fault_rules.emplace_back(std::move(rule)), entries[place]);

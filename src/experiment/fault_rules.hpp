@@ -23,7 +23,10 @@ struct FaultRule {
 
 struct Experiment;
 
-// Fills in `faults` and `fault_rules`. Needs the seed and the stop.
+// Fills in `faults` and `fault_rules`. Needs the seed, the stop and the round trip.
 void read_faults(const Setting& section, const Topology& topology, Experiment& experiment);
+
+// Once the programs are read. A player that started again would play all its flows a second time.
+void refuse_restarts_of_players(const Setting& section, const Experiment& experiment);
 
 }  // namespace slowlight

@@ -63,13 +63,39 @@ void read_effect(const Setting& entry, const Topology& topology, Fault& fault) {
   }
 }
 
+void read_host_fault(const Setting& entry, const Topology& topology, Fault& fault) {
+  for (const char* key : {"down", "rate", "loss", "reroute"}) {
+    if (entry[key])
+      entry[key].fail("is for links and switches.\nA host takes `pause: true` or `crash: true`.");
+  }
+  const bool pauses = entry["pause"] && entry["pause"].boolean();
+  if (pauses == (entry["crash"] && entry["crash"].boolean()))
+    entry.fail("needs one effect.\nGive `pause: true` or `crash: true`; use two entries for two.");
+  if (pauses && !entry["until"] && !entry["for"])
+    entry.fail("is a pause without an end.\nGive `until`, or `every` and `for`; or make it a crash.");
+  fault.kind = pauses ? Fault::Kind::kPause : Fault::Kind::kLinkDown;
+  fault.reroute = kNever - kTimeZero;
+  strike_hosts(entry["host"].hosts(topology.hosts()), topology, fault);
+}
+
 }  // namespace
+
+void strike_hosts(std::vector<HostId> hosts, const Topology& topology, Fault& fault) {
+  fault.hosts = std::move(hosts);
+  fault.links.clear();
+  if (!fault.is_down()) return;
+  for (const HostId host : fault.hosts) {
+    for (const LinkId link : topology.links_of(node_of(host)))
+      fault.links.insert(fault.links.end(), {link, topology.link(link).reverse});
+  }
+}
 
 void read_fault(const Setting& entry, const Topology& topology, VirtualTime stop, Fault& fault) {
   fault.from = entry["at"].or_default("0s").time();
   if (fault.from >= stop) entry["at"].fail("is not before `stop`.\nMake it earlier, or stop later.");
   if (entry["until"]) fault.until = entry["until"].time();
   if (fault.until <= fault.from) entry["until"].fail("is not after `at`.\nMake it later, or remove it.");
+  if (entry["host"]) return read_host_fault(entry, topology, fault);
   if (fault.links.empty()) read_target(entry, topology, fault);
   read_effect(entry, topology, fault);
 }

@@ -1,4 +1,4 @@
-// The `faults` section: what happens to links and switches, at given virtual times.
+// The `faults` section: what happens to links, switches and hosts, at given virtual times.
 #pragma once
 
 #include <vector>
@@ -10,7 +10,7 @@
 namespace slowlight {
 
 struct Fault {
-  enum class Kind : uint8_t { kLinkDown, kSwitchDown, kSlow, kLoss };
+  enum class Kind : uint8_t { kLinkDown, kSwitchDown, kSlow, kLoss, kPause };
 
   Kind kind{};
   VirtualTime from;
@@ -21,18 +21,25 @@ struct Fault {
   double loss = 0;                   // kLoss: the chance of each packet
   Duration reroute{};                // when down: how long routing takes to notice either change
   std::optional<uint32_t> drawn_by;  // the place of its FaultRule in the section, which keys the draws
+  std::vector<HostId> hosts;         // ascending: those that pause, or that crash as their links go down
 
   bool covers(VirtualTime time) const { return from <= time && time < until; }
   bool is_down() const { return kind == Kind::kLinkDown || kind == Kind::kSwitchDown; }
+  bool is_crash() const { return is_down() && !hosts.empty(); }
   bool reroutes() const { return is_down() && kTimeZero + reroute < kNever; }
-  void serialize(auto& archive) { archive(kind, from, until, links, node, rate, loss, reroute, drawn_by); }
+  void serialize(auto& archive) {
+    archive(kind, from, until, links, node, rate, loss, reroute, drawn_by, hosts);
+  }
 };
 
-// Reads an entry's time and effect, and its `link` or `switch` unless `fault` has links already.
+// Reads an entry's time and effect, and its `link`, `switch` or `host` unless `fault` has links already.
 void read_fault(const Setting& entry, const Topology& topology, VirtualTime stop, Fault& fault);
 
 // "A>B" is every link from A to B, "A<>B" those both ways, and "A>B#2" the second of several parallel ones.
 std::vector<LinkId> read_links(const Setting& name, const Topology& topology);
+
+// Sets `hosts`, and for a crash their links, both ways.
+void strike_hosts(std::vector<HostId> hosts, const Topology& topology, Fault& fault);
 
 // When the routes change, ascending.
 std::vector<VirtualTime> routing_changes(const std::vector<Fault>& faults);

@@ -35,6 +35,12 @@ class ChainTable {
     --size_;
   }
 
+  // `visit` may remove its item.
+  void for_each(const auto& visit) {
+    for (uint32_t bucket = 0; bucket <= mask_; ++bucket)
+      for (T* item = buckets_[bucket]; item;) visit(*std::exchange(item, item->chained));
+  }
+
  private:
   void link(T& item) { item.chained = std::exchange(buckets_[item.hash() & mask_], &item); }
 

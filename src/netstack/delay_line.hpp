@@ -32,6 +32,12 @@ class DelayLine {
     if (items_.size() == 1) arm();
   }
 
+  // Passes all on at once.
+  void flush() {
+    while (!items_.empty()) pass_on({});
+    context_.timers.cancel(timer_);
+  }
+
  private:
   void arm() { context_.timers.arm(timer_, items_.front().arrival.time + delay_ + items_.front().drawn); }
 

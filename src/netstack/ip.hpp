@@ -95,6 +95,7 @@ class Ip final : private nic::Outlet {
   Ip(nic::Nic& nic, DelayLine& loopback);
 
   VirtualTime now() const { return context_.now(); }
+  bool is_host_paused() const { return has_outages_ && nic_.awake_from(now()) != now(); }
   Arena& arena() const { return context_.arena; }
   Timers& timers() const { return context_.timers; }
   const HostConfig& config() const { return context_.port.config; }
@@ -296,6 +297,7 @@ class Ip final : private nic::Outlet {
   void send_fragments(const Draft& whole, SendOptions options);
 
   const nic::HostContext context_;
+  const bool has_outages_ = config().outages != nullptr;
   bool has_sent_datagram_ = false;    // spares a look at a cold line of the port
   const bool has_further_addresses_;  // beyond eth0's of IPv4
   uint32_t address_;

@@ -44,6 +44,10 @@ class Reassembly {
   // Frees it. If it was dropped, so was each of its fragments.
   void finish(Partial& partial, Outcome outcome);
 
+  void discard_all() {
+    while (Partial* oldest = partials_.front()) finish(*oldest, {DropReason::kDiscarded});
+  }
+
  private:
   Partial& partial_for(const Inbound& fragment, const Arrival& arrival);
   void count_goodput(const Partial& partial);

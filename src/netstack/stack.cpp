@@ -6,15 +6,15 @@ using Origin = Inbound::Origin;
 
 namespace {
 
-bool has_rx_delay(const HostConfig& config) {
-  return config.net.rx_delay + config.spreads.rx_delay.most() != Duration{};
+bool may_delay(const HostConfig& config) {
+  return config.outages != nullptr || config.net.rx_delay + config.spreads.rx_delay.most() != Duration{};
 }
 
 }  // namespace
 
 Stack::Stack(nic::Nic& nic)
     : port_(nic.context().port),
-      diverts_arrivals_(has_rx_delay(port_.config) || port_.config.nic_owner != NicOwner::kStack),
+      diverts_arrivals_(may_delay(port_.config) || port_.config.nic_owner != NicOwner::kStack),
       costs_time_(port_.config.net.cost_of(1, 1) != Duration{} || port_.config.spreads.packet_cost.varies()),
       datagrams_(ip_, nic.context().arena),
       ip_(nic, loopback_),
@@ -24,12 +24,14 @@ Stack::Stack(nic::Nic& nic)
       reassembly_(ip_) {}
 
 [[gnu::noinline]] void Stack::divert(const Arrival& arrival) {
-  if (!has_rx_delay(port_.config))
+  if (!may_delay(port_.config))
     return give_to_driver({port_.bytes_of(arrival), arrival.bytes, Origin::kStaging, port_.tail_of(arrival)},
                           arrival);
-  nic::Draws* draws = ip_.nic().draws();
+  const std::optional<VirtualTime> seen = ip_.nic().admit(arrival);
+  if (!seen) return;
+  if (port_.config.outages) ip_.nic().goodput().hold(arrival.time);
   receive_delay_.push({arrival, ip_.copy(port_.bytes_of(arrival), arrival.bytes, port_.tail_of(arrival)),
-                       draws ? draws->rx_delay(arrival.time) : Duration{}});
+                       *seen - arrival.time - port_.config.net.rx_delay});
 }
 
 [[gnu::noinline]] void Stack::give_to_driver(Inbound packet, const Arrival& arrival) {
@@ -44,11 +46,24 @@ template <Origin kOrigin>
 void Stack::take_delayed(void* stack, const DelayLine::Item& item) {
   auto& self = *static_cast<Stack*>(stack);
   if (kOrigin == Origin::kLoopback) self.looped_back_.add(item.arrival.bytes);
-  if (kOrigin == Origin::kLink && self.port_.config.nic_owner != NicOwner::kStack)
-    return self.give_to_driver({item.packet, item.arrival.bytes, kOrigin}, item.arrival);
-  self.ip_.drawn_delay = item.drawn;
-  self.receive({item.packet, item.arrival.bytes, kOrigin}, item.arrival);
-  self.ip_.drawn_delay = {};
+  const Inbound packet{item.packet, item.arrival.bytes, kOrigin};
+  nic::Nic& nic = self.ip_.nic();
+  if (nic.is_mute()) {
+    self.settle(packet, item.arrival, {DropReason::kDiscarded});
+  } else if (kOrigin == Origin::kLink && self.port_.config.nic_owner != NicOwner::kStack) {
+    self.give_to_driver(packet, item.arrival);
+  } else {
+    self.ip_.drawn_delay = item.drawn;
+    self.receive(packet, item.arrival);
+    self.ip_.drawn_delay = {};
+  }
+  if (kOrigin == Origin::kLink && self.port_.config.outages) nic.goodput().release(item.arrival.time);
+}
+
+void Stack::wipe() {
+  receive_delay_.flush();
+  reassembly_.discard_all();
+  tcp_.forget_all();
 }
 
 [[gnu::hot]] void Stack::receive(Inbound packet, const Arrival& arrival) {

@@ -17,7 +17,7 @@ class Stack {
  public:
   explicit Stack(nic::Nic& nic);
 
-  // These three are as in runtime::NetworkStack.
+  // These four are as in runtime::NetworkStack.
   void begin_activation() { tcp_.prefetch(port_); }
   void receive(const Arrival& arrival) {
     if (diverts_arrivals_) [[unlikely]]
@@ -29,6 +29,7 @@ class Stack {
     ip_.recall_loans();
     tcp_.end_activation();
   }
+  void wipe();
 
   // For a host whose NICs a program owns. Until this is called, all that arrives is dropped.
   void set_driver(NicDriver& driver) { driver_ = &driver; }

@@ -29,6 +29,9 @@ class Draws {
     return in_order(arrived, spreads_.rx_delay.draw(arrivals_), last_seen_);
   }
 
+  // Those so far were lost in a crash, and hold up no later one.
+  void forget_arrivals() { last_seen_ = kTimeZero; }
+
  private:
   static Random stream(const contract::HostConfig& config, uint64_t number) {
     constexpr uint64_t kTimingStreams = 0x7469'6d69'6e67;  // "timing"

@@ -29,7 +29,7 @@ void wake(Sender& sender) {
 Egress::Egress(Nic& nic, uint32_t number, Outlet* outlet)
     : number_(number),
       nic_(nic),
-      outlet_(outlet),
+      leads_to_cable_(outlet == nullptr),
       context_(nic.context()),
       slots_(context_.arena),
       held_(context_.arena) {
@@ -158,6 +158,16 @@ void Egress::make_common(uint32_t priority, Backlog& backlog) {
   sender->on_room();
 }
 
+void Egress::start_all() {
+  const uint8_t paused = std::exchange(paused_, 0);
+  const VirtualTime free_at = free_at_;
+  while (holds_unsent()) occupied_ != 0 ? start_next() : release_held(VirtualTime::max());
+  context_.timers.cancel(held_timer_);
+  last_ready_ = kTimeZero;
+  paused_ = paused;
+  free_at_ = free_at;
+}
+
 bool Egress::is_later(const Held& first, const Held& second) {
   return std::tie(first.until, first.order) > std::tie(second.until, second.order);
 }
@@ -208,8 +218,8 @@ void Egress::release_held(VirtualTime now) {
   if (packet.stamped && packet.sender) [[unlikely]]
     packet.sender->on_departure(packet.buffer);
   free_at_ = context_.now() + serialization(packet.bytes);
-  if (outlet_) [[unlikely]]
-    return nic_.send_inside(packet.copy(), number_ - Sender::kInside, free_at_);
+  if (!leads_to_cable_) [[unlikely]]
+    return nic_.divert(packet.copy(), number_ - Sender::kInside, free_at_);
   nic_.depart(packet, number_, free_at_);
   sent_.add(packet.bytes);
 }

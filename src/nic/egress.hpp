@@ -100,6 +100,10 @@ class Egress {
 
   bool holds_unsent() const { return occupied_ != 0 || !held_.empty(); }
 
+  // See Nic::mute().
+  void mute(bool is_mute) { leads_to_cable_ = !is_mute; }
+  void start_all();
+
   // From now on it starts no packet of these priorities.
   void pause(uint8_t priorities) {
     paused_ = priorities;
@@ -201,7 +205,7 @@ class Egress {
   uint64_t ps_per_byte_;  // zero if the rate makes that a fraction
   Duration tx_delay_max_;
   Nic& nic_;
-  Outlet* const outlet_;
+  bool leads_to_cable_;
   const HostContext context_;
   Vector<Slot> slots_;
   uint32_t free_slot_ = kNoSlot;

@@ -65,7 +65,8 @@ void Nic::set_relay(Relay& relay) {
   relayed_ = context_.arena.create<std::array<Relayed, kHostNicsMax>>()->data();
 }
 
-[[gnu::noinline]] void Nic::send_inside(const Outbound& packet, uint32_t index, VirtualTime last_bit) {
+[[gnu::noinline]] void Nic::divert(const Outbound& packet, uint32_t index, VirtualTime last_bit) {
+  if (is_mute_) return pool_.discard(packet.buffer);
   if (!relay_) return inside_->carry(packet, last_bit);
   relayed_[index].inside.push_back(context_.arena, {nullptr, packet.buffer, packet.bytes, packet.priority});
   relay_->note_sent_inside(index, packet.bytes);
@@ -77,7 +78,7 @@ void Nic::pass_inside(uint32_t index, VirtualTime last_bit) {
 
 // After the run's end no packet gets as far as the relay.
 [[gnu::noinline]] uint64_t Nic::await_stamp(Sender& sender, uint32_t egress, uint32_t priority) {
-  if (!relay_ || egress >= Sender::kInside || context_.now() >= context_.port.terminate) return 0;
+  if (!relay_ || is_mute_ || egress >= Sender::kInside || context_.now() >= context_.port.terminate) return 0;
   relay_->stamp_packet(egress);
   awaited_stamps_.push_back(context_.arena, {&sender, ++last_ticket_, egress, priority});
   return last_ticket_;
@@ -111,6 +112,38 @@ void Nic::forget(Sender& sender) {
 bool Nic::holds_unsent() const {
   return first_.holds_unsent() ||
          std::ranges::any_of(further_, [](const Egress* egress) { return egress && egress->holds_unsent(); });
+}
+
+void Nic::mute(bool is_mute) {
+  is_mute_ = is_mute;
+  for (uint32_t index = 0; index < context_.port.config.nics; ++index) egress(index).mute(is_mute);
+}
+
+void Nic::discard_waiting() {
+  first_.start_all();
+  for (Egress* egress : further_)
+    if (egress) egress->start_all();
+  if (draws_) draws_->forget_arrivals();
+}
+
+[[gnu::noinline]] std::optional<VirtualTime> Nic::admit(const Arrival& arrival) {
+  constexpr uint32_t kRingPackets = 4096;
+  const VirtualTime ready = arrival.time + context_.port.config.net.rx_delay +
+                            (draws_ ? draws_->rx_delay(arrival.time) : Duration{});
+  const VirtualTime seen = awake_from(ready);
+  if (seen == ready) return seen;
+  if (std::exchange(ring_ends_, seen) != seen) in_ring_ = 0;
+  if (in_ring_ == kRingPackets) {
+    report_drop(arrival, DropReason::kDiscarded);
+    return std::nullopt;
+  }
+  ++in_ring_;
+  return seen;
+}
+
+[[gnu::noinline]] VirtualTime Nic::awake_from(VirtualTime time) const {
+  const contract::Outages* outages = context_.port.config.outages;
+  return outages ? outages->awake_from(time) : time;
 }
 
 PacketTotals Nic::handed_over(uint32_t index) const {

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <span>
 
 #include "base/prefetch.hpp"
@@ -87,6 +88,17 @@ class Nic {
 
   bool holds_unsent() const;
 
+  // While it is mute, packets vanish instead of leaving. Only then may all that wait be discarded at once.
+  void mute(bool is_mute);
+  bool is_mute() const { return is_mute_; }
+  void discard_waiting();
+
+  // For each arrival in turn: when the stack may see it, which is in that order too. Empty if it is dropped.
+  std::optional<VirtualTime> admit(const Arrival& arrival);
+
+  // `time`, or the end of the host's pause in which it lies.
+  VirtualTime awake_from(VirtualTime time) const;
+
   // The next arrival or start of a packet; kNever if there is none. Any send may change it.
   VirtualTime next_event() const { return std::min(next_arrival_, first_.next_start()); }
 
@@ -136,7 +148,7 @@ class Nic {
   };
 
   Egress& further_egress(uint32_t number);
-  void send_inside(const Outbound& packet, uint32_t index, VirtualTime last_bit);
+  void divert(const Outbound& packet, uint32_t index, VirtualTime last_bit);
   void follow_rates();
   bool prepare_listing(TransmitPool::Buffer buffer, uint32_t bytes);
 
@@ -169,6 +181,9 @@ class Nic {
   uint64_t last_ticket_ = 0;
   HostHooks hooks_;
   Draws* const draws_;
+  bool is_mute_ = false;
+  uint32_t in_ring_ = 0;  // the arrivals that wait for the end of a pause, which is then:
+  VirtualTime ring_ends_;
 };
 
 }  // namespace slowlight::nic

@@ -326,12 +326,20 @@ std::string describe_fault(const YAML::Node& fault) {
   const auto unless = [&](const char* key, std::string_view usual) {
     return word(key).empty() || word(key) == usual ? "" : fmt::format(" {} {}", key, word(key));
   };
-  const std::string effect = unless("loss", "") + unless("rate", "");
+  const auto flag = [&](const char* key) {
+    return fault[key].as<bool>(false) ? fmt::format(" {}", key) : "";
+  };
+  const std::string effect = unless("loss", "") + unless("rate", "") + flag("pause") + flag("crash");
+  const YAML::Node hosts = fault["host"];
+  const std::string listed = hosts && hosts.IsSequence()
+                                 ? fmt::format("{}", fmt::join(hosts.as<std::vector<std::string>>(), ","))
+                                 : word("host");
   const std::string drawn =
       word("links").empty() ? "" : fmt::format("{} of {} links", word("share"), word("links"));
-  return word("link") + word("switch") + drawn + (effect.empty() ? " down" : effect) + unless("for", "") +
-         unless("every", "") + unless("timing", "periodic") + unless("redraw", "false") + unless("at", "0s") +
-         unless("until", "") + unless("reroute", "100us");
+  return word("link") + word("switch") + (listed.empty() ? "" : "host " + listed) + drawn +
+         (effect.empty() ? " down" : effect) + unless("for", "") + unless("every", "") +
+         unless("timing", "periodic") + unless("redraw", "false") + unless("at", "0s") + unless("until", "") +
+         unless("reroute", "100us");
 }
 
 std::vector<std::vector<LabelPart>> labels_of(std::vector<GroupSettings> groups,

@@ -32,6 +32,9 @@ class NetworkStack : public Receiver {
   virtual void list_files(std::string_view /*path*/, Vector<char>& /*storage*/, Vector<Listed>& /*entries*/) {
   }
 
+  // After a crash, with no socket left and the NIC mute: forgets all. It may give the host another stack.
+  virtual void wipe() = 0;
+
   // Ends the wait of a thread whose Thread::linux_call this is, as a signal does, and at once.
   virtual void interrupt(void* /*call*/) {}
 

@@ -5,6 +5,7 @@
 
 #include "base/check.hpp"
 #include "base/prefetch.hpp"
+#include "experiment/host_outages.hpp"
 #include "results/measurements.hpp"
 #include "results/polling.hpp"
 #include "supervisor/backtrace.hpp"
@@ -47,6 +48,13 @@ void tell_of_goodput_window(std::vector<Launch>& programs, const Context& contex
     program.env.push_back(fmt::format("SLOWLIGHT_GOODPUT_STEP_NS={}", step_ns));
     program.env.push_back(fmt::format("SLOWLIGHT_GOODPUT_FROM_NS={}", from_ns));
     program.env.push_back(fmt::format("SLOWLIGHT_GOODPUT_TO_NS={}", to));
+  }
+}
+
+void tell_of_pauses(std::vector<Launch>& programs, std::span<const Period> pauses) {
+  const Duration longest = std::ranges::max(pauses, {}, &Period::length).length();
+  for (Launch& program : programs) {
+    if (program.plays_flows) program.env.push_back(fmt::format("SLOWLIGHT_PAUSE_NS={}", to_ns(longest)));
   }
 }
 
@@ -106,8 +114,10 @@ void Host::configure() {
   }
   config.has_slowed_nics = packets_.is_slowed();
   if (settings.rdma) config.net.tx_delay -= settings.rdma->pcie_delay;  // the NICs add that
-  block_.configure(config, programs, settings.kernel);
-  if (doze_ && may_use("dozing")) doze_->allow();
+  const HostOutages outages(experiment, id_);
+  if (!outages.pauses.empty()) tell_of_pauses(programs, outages.pauses);
+  block_.configure(config, programs, settings.kernel, {outages.pauses, outages.crashes});
+  if (doze_ && outages.empty() && may_use("dozing")) doze_->allow();
   port_.in_vain_from = kNever;
   programs_alive_ = programs.size();
 }

@@ -8,6 +8,8 @@ namespace {
 
 bool has(const YAML::Node& entry, const char* key) { return entry[key] && !entry[key].IsNull(); }
 
+bool crashes(const YAML::Node& entry) { return has(entry, "crash") && entry["crash"].as<bool>(); }
+
 // Then a rule's links are not drawn.
 bool strikes_all(const YAML::Node& entry) {
   return has(entry, "share") && (entry["share"].Scalar() == "100%" || entry["share"].as<double>(0) == 1);
@@ -51,7 +53,8 @@ bool is_among(std::string_view kind, size_t tier, size_t other_tier) {
 std::vector<uint32_t> links_of(const YAML::Node& entry, const Record& record,
                                const std::vector<size_t>& tiers) {
   if (has(entry, "link")) return links_named(record, entry["link"].Scalar());
-  const std::optional<std::string> kind = choice_in(entry["links"]);
+  if (has(entry, "host") && !crashes(entry)) return {};
+  const std::optional<std::string> kind = has(entry, "host") ? "host" : choice_in(entry["links"]);
   const uint32_t node = kind ? 0 : place_of_fault(record, entry["switch"].as<std::string>());
   std::vector<uint32_t> links;
   for (uint32_t id = 0; id < record.links.size(); ++id) {
@@ -80,7 +83,7 @@ Faults::Fault Faults::read(const YAML::Node& entry) {
           .until_ps = value_or("until", INT64_MAX),
           .every_ps = is_random ? 0 : value_or("every", 0),
           .for_ps = value_or("for", 0),
-          .is_certain = !is_random && (!has(entry, "links") || strikes_all(entry))};
+          .is_certain = !is_random && !has(entry, "host") && (!has(entry, "links") || strikes_all(entry))};
 }
 
 Faults::Faults(const Record& record)

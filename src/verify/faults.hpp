@@ -9,7 +9,8 @@
 
 namespace slowlight::verify {
 
-// Where the seed draws links or times, it allows all that the seed could draw.
+// Where the seed draws links or times, it allows all that the seed could draw. For a crash it allows the
+// links of any host that the run has marked.
 class Faults {
  public:
   // Throws BadRecord, also if links.csv.zst marks other links than these can strike.

@@ -184,6 +184,7 @@ class Connection final : public Endpoint,
 
   void keep_borrowed() override { received_.keep_borrowed(buffers_); }
   void on_room() override;
+  void await_host();
 
   // connection.cpp
   void agree_on_terms(const Segment& syn);

@@ -82,7 +82,13 @@ uint8_t Connection::control_tos() const {
   segment.send(ip_, control_tos(), options_.ttl, options_.dont_fragment, flow_label_);
 }
 
+[[gnu::noinline]] void Connection::await_host() {
+  ip_.timers().arm(timer_, resume_at_ = ip_.nic().awake_from(ip_.now()));
+}
+
 [[gnu::hot]] void Connection::on_room() {
+  if (ip_.is_host_paused()) [[unlikely]]
+    return await_host();
   transmit();
   settle();
 }

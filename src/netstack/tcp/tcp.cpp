@@ -225,6 +225,15 @@ void Tcp::await_fin(Connection& connection) {
   }
 }
 
+void Tcp::forget_all() {
+  connections_.for_each([](Entry& entry) {
+    auto& connection = static_cast<Connection&>(entry);
+    connection.finish(ECONNRESET);
+    connection.settle();
+  });
+  forget_older_than({});
+}
+
 void Tcp::forget_older_than(Duration age) {
   give_up_awaited_fins();
   while (!remnants_.empty() && ip_.now() - remnants_.front()->since >= age) forget(*remnants_.front());

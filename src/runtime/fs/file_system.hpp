@@ -32,4 +32,9 @@ struct FileSystem {
 
 FileSystem& file_system();
 
+// After a crash, with no process left. A real host has both in memory: what programs have put in /tmp, /run
+// and /dev, and System V's segments.
+void empty_temporary_folders();
+void remove_shared_segments();
+
 }  // namespace slowlight::runtime

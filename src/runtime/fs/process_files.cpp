@@ -91,6 +91,25 @@ FileSystem& file_system() {
   return system != nullptr ? *system : make_file_system();
 }
 
+// Without recursion, for which the stack is too small.
+void empty_temporary_folders() {
+  Node& root = *file_system().root;
+  Node& devices = *root.child("dev");
+  for (Node* top : {root.known_child("tmp"), root.known_child("run"), devices.known_child("shm"),
+                    devices.known_child("hugepages")}) {
+    if (top == nullptr) continue;
+    for (size_t place = top->children.size(); place-- != 0;) {
+      Node* at = top->children[place];
+      if (at->from_launcher || at->builtin || at->type == NodeType::kRemoved) continue;
+      while (at != top) {
+        while (!at->children.empty()) at = at->children.back();
+        at->covers &= at->parent == top;  // further down, no marker may stay
+        std::exchange(at, at->parent)->detach();
+      }
+    }
+  }
+}
+
 void ProcessFiles::start(uint32_t index) {
   program_index = index;
   replace(root, file_system().root);

@@ -118,6 +118,10 @@ long sys_shmctl(int id, int command, GuestPtr<shmid_ds> guest) {
 
 }  // namespace
 
+void remove_shared_segments() {
+  while (SharedSegment* segment = file_system().segments.pop_front()) arena().destroy(segment);
+}
+
 SYSCALL(shmget, sys_shmget);
 SYSCALL(shmat, sys_shmat);
 SYSCALL(shmdt, sys_shmdt);

@@ -5,6 +5,7 @@
 #include "runtime/fs/mapped_files.hpp"
 #include "runtime/link/link.hpp"
 #include "runtime/process/programs.hpp"
+#include "runtime/sched/host_faults.hpp"
 #include "runtime/sched/polling.hpp"
 #include "runtime/sched/scheduler.hpp"
 #include "runtime/signal/signals.hpp"
@@ -95,6 +96,7 @@ bool is_working(const Thread& thread) {
 void terminate_programs() {
   Host& host = this_host();
   cancel_launches();
+  if (host.faults) host.faults->end();
   require_starts_opened(now() - Duration{1});
   for (const Process& process : host.processes) {
     for (const Thread& thread : process.threads) fail_if_timing_in_vain(thread, 1us);

@@ -69,10 +69,12 @@ void launch(uint32_t index) {
   make_runnable(create_thread(process, process.pid, start_program));
 }
 
+VirtualTime start_of(const ProgramConfig& program) { return std::max(program.start, this_host().booted); }
+
 void arm_for_programs_after(VirtualTime time) {
   VirtualTime next = kNever;
   for (const ProgramConfig& program : programs()) {
-    if (program.start > time) next = std::min(next, program.start);
+    if (start_of(program) > time) next = std::min(next, start_of(program));
   }
   timers().arm(this_host().launch_timer, next);
 }
@@ -80,13 +82,16 @@ void arm_for_programs_after(VirtualTime time) {
 }  // namespace
 
 void schedule_programs() {
-  this_host().programs_alive = this_host().programs_waiting = programs().size();
+  Host& host = this_host();
+  host.booted = now();
+  host.programs_waiting = programs().size();
+  host.programs_alive += host.programs_waiting;
   arm_for_programs_after(VirtualTime::min());
 }
 
 void launch_due_programs() {
   for (uint32_t index = 0; index < programs().size(); ++index) {
-    if (programs()[index].start != now()) continue;
+    if (start_of(programs()[index]) != now()) continue;
     --this_host().programs_waiting;
     --this_host().programs_alive;
     launch(index);

@@ -234,6 +234,7 @@ bool ignores_starts(uint32_t program) {
 }
 
 void require_starts_opened(VirtualTime started_by) {
+  if (this_host().devices[0].nic.is_mute()) return;  // it has crashed
   const HostConfig& config = link::port().config;
   for (uint32_t program = 0; program < config.program_count; ++program) {
     if (config.programs[program].start <= started_by && ignores_starts(program))

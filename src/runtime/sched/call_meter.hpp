@@ -64,6 +64,8 @@ class CallMeter {
     resume(now);
   }
 
+  bool rests() const { return since_ == kNever; }
+
   const contract::CallTimes& times() const { return times_; }  // up to the last rest
 
  private:

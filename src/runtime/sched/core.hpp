@@ -23,6 +23,10 @@ class Core {
     turn_start_ = clock_;
     ++turns_;
   }
+  void leave_out_of_turn(Duration time) {
+    turn_start_ += time;
+    idle_time += time;
+  }
   Duration turn_so_far() const { return clock_ - turn_start_; }
   uint64_t turns() const { return turns_; }  // begun so far
 

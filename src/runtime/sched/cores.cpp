@@ -63,7 +63,7 @@ uint32_t Cores::best_for(const Thread& thread) const {
 }
 
 VirtualTime Cores::free_from(const One& core) const {
-  return &core == &cores_.back() ? std::max(now(), interrupted_until_) : now();
+  return &core == &cores_.back() ? std::max(present(), interrupted_until_) : present();
 }
 
 void Cores::interrupt(Duration cost) {
@@ -74,15 +74,25 @@ void Cores::interrupt(Duration cost) {
 }
 
 Duration Cores::unbooked_busy_time(const One& core) const {
-  if (core.load != 0) return now() - core.since;
-  return &core == &cores_.back() ? std::clamp(interrupted_until_, core.since, now()) - core.since
+  if (core.load != 0) return present() - core.since;
+  return &core == &cores_.back() ? std::clamp(interrupted_until_, core.since, present()) - core.since
                                  : Duration{};
 }
 
 void Cores::book(One& core) {
   core.busy += unbooked_busy_time(core);
-  const Duration passed = now() - std::exchange(core.since, now());
+  const Duration passed = present() - std::exchange(core.since, present());
   for (Thread& thread : core.threads) thread.cpu_time += share_of(thread, passed);
+}
+
+void Cores::thaw() {
+  const Duration pause = now() - std::exchange(frozen_at_, kNever);
+  interrupted_until_ += pause;
+  for (One& core : cores_) {
+    core.since += pause;
+    for (Thread& thread : core.threads) thread.due += pause;
+  }
+  restore_order();
 }
 
 void Cores::change_load(One& core, const Thread& changed, int change) {
@@ -171,7 +181,8 @@ Duration Cores::busy_time(uint32_t core) const {
 
 [[gnu::noinline]] Duration unbooked_cpu_time(const Thread& thread) {
   const Cores& cores = *this_host().cores;
-  return is_on_a_core(thread) ? cores.share_of(thread, now() - cores.cores_[thread.core].since) : Duration{};
+  return is_on_a_core(thread) ? cores.share_of(thread, cores.present() - cores.cores_[thread.core].since)
+                              : Duration{};
 }
 
 void publish_core(Thread& thread) {

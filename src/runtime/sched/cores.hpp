@@ -32,6 +32,10 @@ class Cores {
   void interrupt(Duration cost);
   VirtualTime interrupted_until() const { return interrupted_until_; }
 
+  // Around a pause of the host, in which the cores' time stands still.
+  void freeze() { frozen_at_ = now(); }
+  void thaw();
+
   // How many threads its core has, with itself.
   int64_t sharers(const Thread& thread) const { return cores_[thread.core].load; }
 
@@ -87,6 +91,7 @@ class Cores {
     return Duration{(LongDuration{time} * times + Duration(more)) / over};
   }
 
+  VirtualTime present() const { return std::min(now(), frozen_at_); }
   int64_t weight_of(const One& core) const;
   Duration unbooked_busy_time(const One& core) const;
   void book(One& core);
@@ -106,6 +111,7 @@ class Cores {
   uint32_t running_ = 0;
   uint64_t admissions_ = 0;
   VirtualTime interrupted_until_;
+  VirtualTime frozen_at_ = kNever;
 };
 
 Duration unbooked_cpu_time(const Thread& thread);

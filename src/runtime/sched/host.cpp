@@ -9,6 +9,7 @@
 #include "runtime/process/lifecycle.hpp"
 #include "runtime/process/programs.hpp"
 #include "runtime/sched/cores.hpp"
+#include "runtime/sched/host_faults.hpp"
 #include "runtime/sched/scheduler.hpp"
 #include "runtime/starts.hpp"
 #include "runtime/text.hpp"
@@ -78,6 +79,7 @@ void host_main(Port& port) {
   if (host.is_counted && port.config.skips_polling && !host.debugged && host.call_cost >= kFruitlessCostMin)
     host.skipping.next_look = kTimeZero;
   if (port.config.has_waits) begin_starts();
+  if (port.config.outages) host.faults = host.arena.create<HostFaults>(*port.config.outages);
   schedule_programs();
   dispatch_threads();
 }

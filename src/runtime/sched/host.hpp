@@ -33,6 +33,7 @@ namespace slowlight::runtime {
 
 class AddressSpace;
 class Cores;
+class HostFaults;
 class JointSkipper;
 class Rehearsal;
 struct FileOwner;
@@ -324,6 +325,7 @@ struct Host : HostCommon {
   uint32_t programs_alive = 0;
   bool has_drained = false;  // see HostConfig::drains
   uint32_t activations = 0;  // so it depends on horizons
+  Duration paused{};         // by faults, since time zero
   LoadAverage load;
   CallMeter meter{devices[0].nic.activity, port->config};
   Device devices[Port::kNics];
@@ -342,6 +344,9 @@ struct Host : HostCommon {
     uint32_t sender = 0;
   } errand;  // see run_in
   Computing computing;
+  HostFaults* faults = nullptr;   // null if it has none
+  VirtualTime booted;             // when its programs were last scheduled
+  uint64_t kernel_log_bytes = 0;  // of all the kernels that it has booted
   Timer launch_timer;
   uint32_t programs_waiting = 0;
   struct {

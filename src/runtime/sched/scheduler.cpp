@@ -12,6 +12,7 @@
 #include "runtime/sched/computing.hpp"
 #include "runtime/sched/counting.hpp"
 #include "runtime/sched/events.hpp"
+#include "runtime/sched/host_faults.hpp"
 #include "runtime/sched/start_up.hpp"
 #include "runtime/signal/signals.hpp"
 #include "runtime/time/signal_timer.hpp"
@@ -19,16 +20,18 @@
 namespace slowlight::runtime {
 namespace {
 
-[[gnu::hot, gnu::flatten, gnu::noinline]] void run_events(Host& host, VirtualTime until) {
+// Returns `until`, put off by any pauses on the way.
+[[gnu::hot, gnu::flatten, gnu::noinline]] VirtualTime run_events(Host& host, VirtualTime until) {
   host.repeats.forget();
-  while (step(host, until)) {
+  const VirtualTime unpaused = until - host.paused;
+  while (step(host, unpaused + host.paused)) {
   }
+  return unpaused + host.paused;
 }
 
 [[gnu::always_inline]] inline void pass_time(Host& host, Duration cost) {
   const VirtualTime until = host.core.now() + cost;
-  if (host.next_event() <= until) run_events(host, until);
-  host.core.advance_to(until);
+  host.core.advance_to(host.next_event() <= until ? run_events(host, until) : until);
 }
 
 // Runs events until a thread is runnable. One that backs off meanwhile is polling, and so uses the CPU.
@@ -359,6 +362,7 @@ void dispatch_threads() {
       link::switch_to(host.errand.sender);
     }
     AddressSpace::leave_if_abandoned();
+    if (host.faults) host.faults->settle();
     if (host.programs_alive == 0 && host.port->config.drains && !host.has_drained) drain(host);
     if (!host.chosen) host.chosen = &choose_thread(host);
     if (is_local(*host.chosen)) break;
@@ -369,29 +373,6 @@ void dispatch_threads() {
   void* never_resumed = nullptr;
   enter(*std::exchange(host.chosen, nullptr), &never_resumed);
   __builtin_unreachable();
-}
-
-Duration cpu_time_of(const Thread& thread) {
-  if (this_host().cores) [[unlikely]]
-    return thread.cpu_time + unbooked_cpu_time(thread);
-  const Duration used =
-      thread.cpu_time +
-      (&thread == current.thread && !thread.blocked ? this_core().turn_so_far() : Duration{});
-  if (this_host().joint_wait.spinners != 0) [[unlikely]]
-    return used + unbooked_spin_time(thread);
-  return used;
-}
-
-LongDuration cpu_time_of(const Process& process) {
-  LongDuration total = process.cpu_time;
-  for (const Thread& thread : process.threads) total += cpu_time_of(thread);
-  return total;
-}
-
-const LoadAverage& load_average() {
-  Host& host = this_host();
-  host.load.sample(now(), host.core.runnable.count() + 1);
-  return host.load;
 }
 
 }  // namespace slowlight::runtime

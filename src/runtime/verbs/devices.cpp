@@ -59,6 +59,10 @@ class Devices final : public Rdma, private nic::Relay {
     }
   }
 
+  void wipe() override {
+    while (Connection* connection = connections.all.pop_front()) arena().destroy(connection);
+  }
+
   std::span<const Builtin> files() const override { return system_files(); }
 
   void begin_watch() override {

@@ -78,7 +78,7 @@ class LaunchWriter {
   Bytes bytes_;
 };
 
-const contract::KernelConfig* put_kernel(LaunchWriter& writer, const LinuxSettings& settings) {
+const contract::KernelConfig* put_kernel(LaunchWriter& writer, const LinuxSettings& settings, bool crashes) {
   using contract::KernelConfig;
   auto parameters = settings.recipe.parameters;
   std::vector<KernelConfig::Module> modules;
@@ -113,7 +113,7 @@ const contract::KernelConfig* put_kernel(LaunchWriter& writer, const LinuxSettin
                             settings.interrupt_delay,
                             settings.segmentation_offload,
                             settings.receive_offload,
-                            may_use("slices")};
+                            !crashes && may_use("slices")};
   return writer.put<KernelConfig>({&config, 1});
 }
 
@@ -211,7 +211,7 @@ void Block::discard(contract::Region part) const {
 }
 
 void Block::configure(contract::HostConfig config, std::span<const Launch> programs,
-                      const std::optional<LinuxSettings>& kernel) const {
+                      const std::optional<LinuxSettings>& kernel, contract::Outages outages) const {
   LaunchWriter writer(config.id);
   std::vector<contract::ProgramConfig> configs;
   for (const Launch& program : programs) {
@@ -220,7 +220,12 @@ void Block::configure(contract::HostConfig config, std::span<const Launch> progr
   }
   config.program_count = configs.size();
   config.programs = writer.put<contract::ProgramConfig>(configs);
-  if (kernel) config.kernel = put_kernel(writer, *kernel);
+  if (kernel) config.kernel = put_kernel(writer, *kernel, !outages.crashes.empty());
+  if (!outages.pauses.empty() || !outages.crashes.empty()) {
+    for (std::span<const Period>* periods : {&outages.pauses, &outages.crashes})
+      *periods = {writer.put<Period>(*periods), periods->size()};
+    config.outages = writer.put<contract::Outages>(std::span(&outages, 1));
+  }
   // Through the mapping, it would cost the worker another page table.
   write(contract::block::kLaunch.offset, writer.bytes());
   port().config = config;

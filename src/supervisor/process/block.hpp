@@ -92,9 +92,9 @@ class Block {
   // Frees the pages that lie wholly within `part`.
   void discard(contract::Region part) const;
 
-  // For a new host. Fills in `config.programs` and `config.kernel`.
+  // For a new host. Fills in `config.programs`, `config.kernel` and `config.outages`.
   void configure(contract::HostConfig config, std::span<const Launch> programs,
-                 const std::optional<LinuxSettings>& kernel) const;
+                 const std::optional<LinuxSettings>& kernel, contract::Outages outages = {}) const;
 
  private:
   // Calls `visit(offset in the file, offset in the region, bytes)` for each stretch of it in the file.

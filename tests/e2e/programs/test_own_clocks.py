@@ -5,28 +5,13 @@ from statistics import mean
 
 import pytest
 
-from harness import GUESTS, TEST_GUESTS, experiment, fat_tree, flow_experiment, program, slowlight
+from differing_hosts import GUEST, MS, STACKS, numbers, pair, to_sink
+from harness import GUESTS, experiment, fat_tree, flow_experiment, program, slowlight
 from linux_hosts import python
 from report_data import data_of_report
 from stock import run_everywhere
 
-GUEST = TEST_GUESTS / "differing_static"
-MS = 10**6
-STACKS = ["model", "linux"]
 EVERY_ROUND = {**os.environ, "SLOWLIGHT_TEST_WITHOUT": "skipping"}
-
-
-def pair(*programs, **settings):
-    return experiment(*programs, topology=fat_tree(1, 1, 2), **settings)
-
-
-def to_sink(*command, **settings):
-    return pair(program(0, GUEST, *command, start="100us"), program(1, GUEST, "sink"),
-                **{"stop": "2s", **settings})
-
-
-def numbers(output, host):
-    return [[int(word) for word in line.split()] for line in output.text(host).splitlines()]
 
 
 @pytest.mark.parametrize("stack, ppm", [("model", 50_000), ("linux", -50_000)])

@@ -120,6 +120,11 @@ Card::Card(nic::Nic& nic, Library& library, Duration interrupt_delay)
   for (uint32_t i = 0; i < nics_ * LIBRARY_QUEUES; ++i) (new (&queues_[i]) Queue)->card = this;
 }
 
+Card::~Card() {
+  timers().cancel(timer_);
+  arena().free(queues_, sizeof(Queue) * nics_ * LIBRARY_QUEUES);
+}
+
 bool Card::is_for_another_host(uint32_t ip) const {
   constexpr uint32_t kFirstMulticast = 0xe000'0000;
   if (is_ipv6(ip) && !link::port().config.has_ipv6) return false;
@@ -209,6 +214,8 @@ void Card::receive(const Arrival& arrival) {
     nic_.activity.has_overflowed = true;
     return nic_.report_drop(arrival, DropReason::kDiscarded);
   }
+  const std::optional<VirtualTime> ready = is_irregular_ ? nic_.admit(arrival) : arrival.time + rx_delay_;
+  if (!ready) return;
   const Port& port = nic_.context().port;
   const bool was_held = doze_ && &arrival < nic_.arrivals().data() + doze_->held_count;
   const uint8_t* head = was_held ? doze_->held_bytes(arrival) : port.bytes_of(arrival);
@@ -221,11 +228,9 @@ void Card::receive(const Arrival& arrival) {
   if (tail) memcpy(to + Arrival::kHeadBytes, tail, arrival.bytes - Arrival::kHeadBytes);
   const auto& ip = header_at<IpHeader>(to);
   header_at<EthernetHeader>(to - sizeof(EthernetHeader)) = frame_header(ip, false);
-  nic::Draws* draws = nic_.draws();
-  const VirtualTime ready = arrival.time + rx_delay_ + (draws ? draws->rx_delay(arrival.time) : Duration{});
-  fates.add(arrival, to, ready);
+  fates.add(arrival, to, *ready);
   finish_checksums(to, arrival.bytes);
-  interrupt_for(ready);
+  interrupt_for(*ready);
 }
 
 void Card::begin_activation() {
@@ -260,10 +265,11 @@ void Card::after_run() {
   fates.settle(kernel.judged);
   Port& port = link::port();
   if (now() >= port.terminate) return;
-  port.dropped_unsent = kernel.dropped_unsent;
+  port.dropped_unsent = dropped_before_ + kernel.dropped_unsent;
   if (std::exchange(kernel.rehashed_in_vain, 0) != 0)
     note_unsupported("PLB on a connection with no flow label to change: it needs IPv6");
-  port.tcp_counts = {kernel.retransmissions, kernel.out_of_order};
+  port.tcp_counts = {tcp_before_.retransmissions + kernel.retransmissions,
+                     tcp_before_.out_of_order + kernel.out_of_order};
 }
 
 void Card::interrupt_for(VirtualTime event) {
@@ -279,6 +285,7 @@ VirtualTime Card::turn_of_interrupt(const Cores& cores) {
 }
 
 void Card::interrupt(VirtualTime) {
+  if (awake_from(now()) != now()) return timers().arm(timer_, awake_from(now()));
   if (const Cores* cores = this_host().cores; cores && !std::exchange(has_waited_, false)) {
     const VirtualTime turn = turn_of_interrupt(*cores);
     has_waited_ = turn > now();

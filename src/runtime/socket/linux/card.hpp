@@ -16,6 +16,7 @@ class Cores;
 class Card {
  public:
   Card(nic::Nic& nic, Library& library, Duration interrupt_delay);
+  ~Card();
 
   // False if the network cannot carry it.
   bool transmit(const library_frame& frame);
@@ -28,6 +29,9 @@ class Card {
   // Round each run of the kernel. A driver that polls sees packets without waiting for their interrupt.
   void before_run();
   void after_run();
+
+  nic::Nic& nic() const { return nic_; }
+  VirtualTime awake_from(VirtualTime time) const { return is_irregular_ ? nic_.awake_from(time) : time; }
 
   Fates fates;
   NotedPages noted;
@@ -54,6 +58,10 @@ class Card {
   Library& library_;
   const Duration interrupt_delay_;
   const Duration rx_delay_;
+  const bool is_irregular_ = nic_.draws() || nic_.context().port.config.outages;
+  // What the host's earlier kernels have counted.
+  const uint64_t dropped_before_ = nic_.context().port.dropped_unsent;
+  const contract::TransportCounts tcp_before_ = nic_.context().port.tcp_counts;
   const uint32_t mtu_;
   const uint32_t hosts_, nics_;
   const HostId host_;

@@ -22,6 +22,19 @@ DropReason drop_for(library_fate fate) {
 
 }  // namespace
 
+Fates::~Fates() {
+  for (Ring<Packet>* packets : {&held_, &fresh_}) {
+    while (!packets->empty()) {
+      Packet packet = packets->pop_front();
+      packet.drop = packet.drop.value_or(DropReason::kDiscarded);
+      end(packet);
+    }
+    packets->release(arena());
+  }
+  released_.release(arena());
+  parts_.release(arena());
+}
+
 void Fates::add(const Arrival& arrival, const uint8_t* bytes, VirtualTime ready) {
   fresh_.push_back(arena(), {.arrival = arrival,
                              .ready = ready,

@@ -18,6 +18,9 @@ class Fates {
   explicit Fates(nic::Nic& nic) : streams(nic.goodput()), nic_(nic) {}
 
   // The kernel may see it from `ready` on.
+  // Drops what the kernel still held.
+  ~Fates();
+
   void add(const Arrival& arrival, const uint8_t* bytes, VirtualTime ready);
 
   // As those of library_host.

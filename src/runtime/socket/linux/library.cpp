@@ -143,9 +143,9 @@ Library::Library(const KernelConfig& config, Card& card)
   const HostConfig& host = link::port().config;
   kernel_.host = &host_;
   kernel_.parameters = config.built_in_parameters;
-  kernel_.now = to_ns(current.host->uptime - KernelConfig::kBootTime);
-  kernel_.realtime = realtime_start_ns() - to_ns(KernelConfig::kBootTime);
-  kernel_.seed = mix(host.seed, host.id, kKernelRandomStream);
+  kernel_.now = to_ns(since_boot() - KernelConfig::kBootTime);
+  kernel_.realtime = realtime_start_ns() + to_ns(own_time()) - to_ns(KernelConfig::kBootTime);
+  kernel_.seed = mix(host.seed, host.id, kKernelRandomStream + to_ps(now()));  // anew after a crash
   static_assert(LIBRARY_NICS_MAX == kHostNicsMax);
   kernel_.nics = host.nics;
   for (uint32_t index = 0; index < host.nics; ++index)
@@ -176,8 +176,7 @@ void Library::finish_booting() {
 
 [[gnu::noinline]] void Library::take_count() {
   const auto instructions = static_cast<int64_t>(std::exchange(*kernel_.instructions, 0));
-  if (instructions != 0 && this_host().cores)
-    owe_for_kernel(instructions);  // it has none until its kernel has booted
+  if (instructions != 0 && this_host().cores && !booting_) owe_for_kernel(instructions);
 }
 
 bool Library::ask(int (*library_kernel::*question)()) {
@@ -194,10 +193,10 @@ void Library::run() {
   card_.after_run();
   if (booting_) return;
   const uint64_t ahead = kernel_.deadline - std::min(kernel_.deadline, kernel_.now);
-  const VirtualTime due =
+  const VirtualTime due = card_.awake_from(
       ahead < static_cast<uint64_t>(to_ns(kNever))
           ? current.host->clock.time_after((to_ns(own_time()) + static_cast<int64_t>(ahead)) * 1ns)
-          : kNever;
+          : kNever);
   if (due != timer_.when()) timers().arm(timer_, due);
   if (has_stopped_a_caller_) [[unlikely]]
     interrupt_stopped();
@@ -271,8 +270,8 @@ void Library::close_in_background(KernelDescriptor& descriptor) {
 }
 
 void Library::print(std::string_view text) {
-  link::journal(JournalRecord::Kind::kAppend, kKernelLogFile, printed_bytes_, text);
-  printed_bytes_ += text.size();
+  link::journal(JournalRecord::Kind::kAppend, kKernelLogFile, this_host().kernel_log_bytes, text);
+  this_host().kernel_log_bytes += text.size();
 }
 
 void Library::fail(std::string_view what, std::string_view detail, std::string_view backtrace) {

@@ -51,6 +51,7 @@ class Library {
 
   // Loads the kernel. Nothing runs yet.
   Library(const KernelConfig& config, Card& card);
+  ~Library() { timers().cancel(timer_); }
 
   // Between these two, calls are for setting up: the kernel's clock jumps ahead wherever they wait, and
   // reaches the host's at the end.
@@ -112,7 +113,6 @@ class Library {
   const bool is_counted_ = current.host->port->config.cpu.is_counted();
   Timer timer_ = Timer::calling<&Library::on_timer>(this);
   library_host host_;
-  uint64_t printed_bytes_ = 0;
 };
 
 // Of the running host, whose stack must be Linux's.

@@ -168,6 +168,16 @@ LinuxStack::LinuxStack(nic::Nic& nic, const KernelConfig& config)
 
 bool LinuxStack::holds_unsent() { return library.ask(&library_kernel::holds_unsent); }
 
+// The host gets a new kernel, which boots in no time as the first one did.
+void LinuxStack::wipe() {
+  nic::Nic& nic = card.nic();
+  arena().destroy(this);
+  const long error = link::real_syscall(SYS_madvise, link::port().at(block::kKernel.offset),
+                                        block::kKernel.bytes, MADV_REMOVE);
+  if (error < 0) link::exhausted("clear a host's kernel", static_cast<int>(-error));
+  start_linux_stack(nic, *link::port().config.kernel);
+}
+
 void LinuxStack::fail_in_kernel(std::string_view what, const greg_t* registers) {
   library.fail(what, "",
                library.kernel().backtrace(registers[REG_RIP], registers[REG_RSP], registers[REG_RBP]));

@@ -19,6 +19,7 @@ struct LinuxStack final : NetworkStack {
   std::span<const Builtin> files() const override;
   const Builtin* find_file(std::string_view path) override;
   void list_files(std::string_view path, Vector<char>& names, Vector<Listed>& entries) override;
+  void wipe() override;
   void interrupt(void* call) override { library.interrupt(*static_cast<library_call*>(call)); }
   bool mend_fault_in_kernel(const void* address) override { return card.noted.reveal(address); }
   void fail_in_kernel(std::string_view what, const greg_t* registers) override;

@@ -10,6 +10,9 @@ namespace slowlight::runtime {
 class KernelStreams {
  public:
   explicit KernelStreams(nic::GoodputMeter& meter) : meter_(meter) {}
+  ~KernelStreams() {
+    entries_.for_each([this](const Entry& entry) { forget(entry.stream); });
+  }
 
   // As those of nic::WaitingBytes.
   void add(uint64_t stream, const nic::Bearer& bearer, int64_t from, int64_t to);

@@ -1,0 +1,30 @@
+# Hosts that pause and crash
+
+Studies of stragglers and failover need hosts that stop, with one digest on any placement. The design is f92a4793's. It lives inside a host, so no lookahead, horizon or causal promise changes.
+
+## Pauses
+
+SIGSTOP was the obvious way, but programs can see it, and it leaves TCP answering. So a pause is one timer event that runs the later events inside itself. No thread is chosen meanwhile, and the scheduler has no new test.
+Calls in progress are put off by its length. The stacks ask a pure function of the time whether the host is awake, so a host without programs needs no timer, which would keep the run going.
+Without a bound, 100 ms at 100 Gb/s would queue 1.25 GB, so 4,096 packets wait, as in a large receive ring.
+
+Holding back all timers would have needed no test in the stacks. But the NICs' own timers and a job's waits must go on, and each handler would have had to bear being late.
+
+## Crashes
+
+A crash is a fault of the host's links, which the fabric, PFC and the audit knew already, and a kill of its processes. A new block from the worker would have been fresher, but the files lie in the block, and so do packets in flight.
+The model's TCP is told to forget. Linux has too much state for that, in modules too, so its memory is dropped and it boots again.
+
+A player that started again would repeat its flows. Giving it only the rest needs a rule for half-sent flows in every player, so that is refused.
+
+## What had changed beneath them
+
+| Since f92a4793 | Now |
+|---|---|
+| Linux's hosts doze, and note their payloads | A host with outages never dozes, and one that crashes notes nothing. A kernel that had touched a noted page would have left it mapped for the next. |
+| Hosts resolve their own waits | The waits go on in a pause. A crashed host is not asked whether its player read its starts. |
+| `verify` checks each drop against the faults | It allows a crash's drops only within its times. So a last episode that `until` would cut below a round trip is left out, where it was lengthened. |
+| A run can end during a pause | The pause ends with it, or programs would have missed their final SIGTERM. |
+
+**A wrong guess.** A pause of 3 ms held up a ring all-reduce by 3.0 ms with `transport` and `rdma`, but by 4.8 with `tcp` on the model's stack. We blamed its timeouts, yet without any it was 4.9.
+That player gives each flow that piles up a connection of its own. Six then share the link and end together, so the ring's next steps no longer overlap. It is the player's way, and no fault of the pause.

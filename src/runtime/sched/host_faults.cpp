@@ -1,0 +1,105 @@
+#include "runtime/sched/host_faults.hpp"
+
+#include "runtime/fs/file_system.hpp"
+#include "runtime/fs/mapped_files.hpp"
+#include "runtime/network_stack.hpp"
+#include "runtime/process/lifecycle.hpp"
+#include "runtime/process/programs.hpp"
+#include "runtime/sched/cores.hpp"
+#include "runtime/sched/events.hpp"
+#include "runtime/sched/scheduler.hpp"
+
+namespace slowlight::runtime {
+
+HostFaults::HostFaults(const contract::Outages& outages)
+    : pauses_(outages.pauses), crashes_(outages.crashes) {
+  if (!pauses_.empty()) timers().arm(pause_timer_, pauses_.front().from);
+  await_crash();
+}
+
+void HostFaults::pause(VirtualTime from) {
+  Host& host = this_host();
+  VirtualTime until = pauses_.front().to;
+  pauses_ = pauses_.subspan(1);
+  if (!pauses_.empty()) timers().arm(pause_timer_, pauses_.front().from);
+
+  note_useful_call();
+  const bool was_working = !host.meter.rests();
+  host.meter.rest(from);
+  if (host.cores) host.cores->freeze();
+  while (!host.terminated && step(host, until)) {
+  }
+  if (host.terminated) until = now();
+  host.core.advance_to(until);
+  host.paused += until - from;
+  if (host.cores) {
+    host.cores->thaw();
+  } else if (current.thread && !current.thread->blocked) {
+    host.core.leave_out_of_turn(until - from);
+    host.joint_wait.start += until - from;
+  }
+  if (was_working) host.meter.resume(until);
+}
+
+void HostFaults::await_crash() {
+  Host& host = this_host();
+  timers().arm(crash_timer_, crashes_.empty() ? kNever : crashes_.front().from);
+  host.programs_alive -= will_start_programs_;
+  will_start_programs_ =
+      !crashes_.empty() && crashes_.front().to != kNever && host.port->config.program_count != 0;
+  host.programs_alive += will_start_programs_;
+}
+
+void HostFaults::on_crash_timer(VirtualTime) {
+  if (state_ == State::kUp) crash();
+  settle();
+}
+
+void HostFaults::crash() {
+  Host& host = this_host();
+  state_ = State::kDying;
+  timers().arm(crash_timer_, crashes_.front().to);
+  host.devices[0].nic.mute(true);
+  if (host.programs_waiting != 0) host.port->last_exit = now();
+  cancel_launches();
+  flush_mapped_files();
+  for (Process& process : host.processes) {
+    process.end_reported = true;
+    end_process(process, SIGKILL);
+  }
+}
+
+void HostFaults::settle() {
+  const Host& host = this_host();
+  if (state_ == State::kDying && host.processes.empty()) wipe();
+  if (state_ == State::kWiped && !crashes_.empty() && crashes_.front().to <= now()) restart();
+  if (host.programs_alive == 0) timers().cancel(pause_timer_);  // or it would keep the run going
+}
+
+void HostFaults::wipe() {
+  Host& host = this_host();
+  state_ = State::kWiped;
+  empty_temporary_folders();
+  remove_shared_segments();
+  if (host.rdma) host.rdma->wipe();
+  host.devices[0].nic.discard_waiting();
+  host.stack->wipe();
+  host.devices[0].receiver = host.stack;
+}
+
+void HostFaults::restart() {
+  state_ = State::kUp;
+  crashes_ = crashes_.subspan(1);
+  await_crash();
+  this_host().devices[0].nic.discard_waiting();
+  this_host().devices[0].nic.mute(false);
+  schedule_programs();
+}
+
+void HostFaults::end() {
+  crashes_ = {};
+  await_crash();
+  timers().cancel(pause_timer_);
+}
+
+}  // namespace slowlight::runtime
