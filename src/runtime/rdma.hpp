@@ -57,6 +57,9 @@ class Rdma {
   virtual bool watches_any() const = 0;
   virtual bool has_touched_watched() const = 0;
 
+  // How many of Host::happenings were only quiet events.
+  virtual uint64_t quiet_happenings() const = 0;
+
   // While this is set, no quiet event but an access to that memory counts as an event at all. The others
   // happen without the clock, so the thread must do nothing but its loop until the next event.
   virtual void await_only_watched(bool only) = 0;

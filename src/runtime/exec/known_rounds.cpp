@@ -11,12 +11,21 @@ constexpr size_t kRoundsMax = 96;
 bool has_its_inputs(KnownRound& round) {
   for (Slopes::Input& input : round.inputs) {
     if (probe_byte<false>(reinterpret_cast<uint64_t>(input.place)) &&
-        ((*input.place ^ input.value) >> (input.is_only_compared ? 63 : 0)) == 0)
+        ((*input.place ^ input.value) >> (input.may_vary ? 63 : 0)) == 0)
       continue;
     std::rotate(round.inputs.begin(), &input, &input + 1);
     return false;
   }
   return true;
+}
+
+void watch_all(const KnownRound& round, Rdma& rdma) {
+  const auto watch = [&](const uint64_t* place) {
+    rdma.watch(reinterpret_cast<uint64_t>(place), sizeof *place);
+  };
+  rdma.begin_watch();
+  for (const Slopes::Input& input : round.inputs) watch(input.place);
+  std::ranges::for_each(round.written, watch);
 }
 
 }  // namespace
@@ -50,7 +59,7 @@ KnownRound* KnownRounds::add(const Thread& thread, Slopes& slopes) {
   KnownRound& round = *rounds_[0];
   round.rip = thread.registers.rip;
   round.flags = thread.registers.flags;
-  slopes.describe(round.inputs, round.curves);
+  slopes.describe(round.inputs, round.written, round.curves);
   return &round;
 }
 
@@ -65,6 +74,7 @@ KnownRounds::Found KnownRounds::find(const Thread& thread, Slopes& slopes) {
         round->curves.rounds_again(to_ps(now() - std::exchange(round->start, now())), to_ps(1s));
     if (rounds == 0) continue;
     std::rotate(rounds_.begin(), &round, &round + 1);
+    if (Rdma* rdma = this_host().rdma) watch_all(*rounds_[0], *rdma);
     return {rounds_[0], rounds};
   }
   return {};

@@ -1,9 +1,10 @@
-// Proofs that are kept, since an event loop waits several times for each request, and its round takes a
+// Proofs that are kept, since a loop waits anew for each request or completion, and its round takes a
 // thousand steps to prove.
 //
 // A round can be kept if it changes nothing that is live (slopes.hpp), and sees the time only through curves.
 // It then does the same whenever its *inputs* are the same, its calls find nothing, and its curves stay in
-// their ranges. An input that is only compared with a curve, such as a timer's deadline, may have any value.
+// their ranges. An input may have any value if it is only compared with a curve, as a timer's deadline is, or
+// only saved and restored, as a caller's register is.
 #pragma once
 
 #include "runtime/exec/slopes.hpp"
@@ -14,10 +15,13 @@ namespace slowlight::runtime {
 struct KnownRound {
   VirtualTime start;
   Duration period{};
-  uint32_t steps = 0;
-  uint64_t calls = 0;  // see IdleCalls::others
+  uint32_t steps = 0, polls = 0;
+  bool idles = false;
+  int64_t fruitless_calls = 0;  // that it adds to their count
+  uint64_t trail = 0;
   uint64_t rip = 0, flags = 0;
   Vector<Slopes::Input> inputs{arena()};
+  Vector<const uint64_t*> written{arena()};
   Curves curves;
 };
 
@@ -29,7 +33,8 @@ class KnownRounds {
   // Of the round that `slopes` have just concluded. Null if that cannot be kept; otherwise fill in the rest.
   KnownRound* add(const Thread& thread, Slopes& slopes);
 
-  // The round that begins now, if its calls find nothing, and how many more are then proven.
+  // The round that begins now, if its calls find nothing, and how many more are then proven. RDMA devices are
+  // told to watch all that it uses.
   struct Found {
     const KnownRound* round = nullptr;
     uint64_t rounds = 0;

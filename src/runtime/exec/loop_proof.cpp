@@ -30,19 +30,27 @@ void LoopProof::aim(const Thread& thread, const void* queue, uint32_t visits) {
   visits_ = visits;
 }
 
-void LoopProof::begin_first_round(Thread& thread, bool bends) {
+void LoopProof::begin_first_round(Thread& thread, bool bends, bool keeps) {
   const bool is_alone = this_core().runnable.empty();
   bends_ = bends && is_alone && this_host().clock.drift_ppb == 0;
   phase_ = Phase::kFirstRound;
   period_ = {};
   reads_microseconds_ = false;
   slopes_.begin(thread.registers, is_alone);
-  keeps_ = bends_ && follows_idle_call(thread);
+  keeps_ = bends_ && keeps;
   if (keeps_) slopes_.note_reads();
   begin_round(thread);
 }
 
+void LoopProof::begin_later_round(Thread& thread, bool keeps) {
+  phase_ = Phase::kLaterRound;
+  keeps_ = bends_ && keeps;
+  slopes_.assume_again(thread.registers, keeps_);
+  begin_round(thread);
+}
+
 void LoopProof::begin_round(const Thread& thread) {
+  this_host().spin.trail = {keeps_ ? now() : kNever};
   visits_left_ = visits_;
   steps_ = polls_ = 0;
   pays_ = idles_ = false;

@@ -44,8 +44,10 @@ class LoopProof {
   // Rounds begin where the thread is, at so many visits, and after a poll of `queue` if there is one.
   void aim(const Thread& thread, const void* queue, uint32_t visits);
   // With `bends`, microseconds are a curve. Otherwise a round lasts whole ones, so they may be kept and
-  // added.
-  void begin_first_round(Thread& thread, bool bends);
+  // added. With `keeps` too, the proof is made so that it could be kept: see known_rounds.hpp.
+  void begin_first_round(Thread& thread, bool bends, bool keeps = false);
+  // The last proof has held, and was of this loop.
+  void begin_later_round(Thread& thread, bool keeps);
   void begin_round(const Thread& thread);
 
   // At the end of a later round: how many more are proven.
@@ -61,8 +63,8 @@ class LoopProof {
   uint32_t steps_ = 0, polls_ = 0;  // in this round
   bool idles_ = false;              // likewise: it has an idle call
   bool is_lasting_ = false;         // likewise: its code cannot change, and none of it is emulated
-  bool keeps_ = false;              // it is made so that it could be kept: see known_rounds.hpp
   bool pays_ = false;               // likewise: it has a call or rdtsc
+  bool keeps_ = false;
   struct {
     VirtualTime time, clock;  // the thread's, and the host's
     int64_t fruitless_calls;

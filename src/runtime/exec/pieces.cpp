@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.hpp"
 #include "runtime/exec/code_pages.hpp"
 #include "runtime/sched/host.hpp"
 
@@ -38,6 +39,7 @@ struct KnownStep {
 // its bytes alone, so the hosts of a process share these, and a wait cannot make one wrong.
 constinit KnownStep known_steps[4096] = {};
 constinit uint32_t steps_added = 0;
+constexpr size_t kStepsAhead = 3;  // that are prefetched
 
 // Their numbers, by their addresses within a page and their first bytes. The newest come first.
 constinit uint16_t step_numbers[4096][4] = {};
@@ -239,7 +241,10 @@ Step step_at(uint64_t address, bool may_pause) {
     }
     return nullptr;
   };
-  if (const Step* step = find()) return *step;
+  if (const Step* step = find()) {
+    prefetch_bytes(reinterpret_cast<const char*>(step) + kStepsAhead * sizeof(KnownStep), sizeof(KnownStep));
+    return *step;
+  }
   if (!may_pause) return {};
 
   // Steps that the worker must be asked for save nothing, unless the page has changed yet again.

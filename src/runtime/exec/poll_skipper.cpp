@@ -1,5 +1,7 @@
 #include "runtime/exec/poll_skipper.hpp"
 
+#include <bit>
+
 #include "runtime/exec/slices.hpp"
 #include "runtime/sched/calls.hpp"
 #include "runtime/sched/scheduler.hpp"
@@ -15,6 +17,7 @@ constexpr uint32_t kDoublingsMax = 12;
 constexpr Duration kSkipMinForStep = 10ns;
 // Over fewer, a curve may seem steady, and the proof then holds for that value alone.
 constexpr int64_t kRoundsToKeepMin = 64;
+constexpr uint32_t kKeptInVainMax = 16;
 
 // So many real rounds cost half as much as a proof.
 constexpr uint32_t kIdleStopsToPassMin = 6;
@@ -22,6 +25,11 @@ constexpr uint32_t kIdleStopsToPassMin = 6;
 constexpr uint32_t kPollsToPassMin = 8, kPollDoublingsMax = 10;
 
 bool is_left_alone() { return runs_plainly(this_thread()) && !this_host().terminated; }
+
+// A NIC may store a packet in every round. That matters only where the loop looks, which a proof watches.
+uint64_t loud_happenings(const Host& host) {
+  return host.happenings - (host.rdma ? host.rdma->quiet_happenings() : 0);
+}
 
 }  // namespace
 
@@ -40,7 +48,7 @@ void PollSkipper::consider(Thread& thread, const void* queue) {
   Tries& tries = holds_up_rival(thread) ? in_turns_ : in_polling_;
   if (is_on() || (!queue && tries.slices_to_pass-- != 0)) return;
   const bool idles = queue && follows_idle_call(thread);
-  if (idles && (recalls(thread) || idle_stops_to_pass_-- != 0)) return;
+  if ((queue && recalls(thread)) || (idles && idle_stops_to_pass_-- != 0)) return;
   // Unless it succeeds.
   if (idles) {
     idle_stops_to_pass_ = kIdleStopsToPassMin << std::min(poll_failures_++ / 2, kPollDoublingsMax);
@@ -54,11 +62,9 @@ void PollSkipper::consider(Thread& thread, const void* queue) {
   if (Rdma* rdma = this_host().rdma) rdma->begin_watch();
   awaits_call_ = !queue && &tries == &in_polling_;
   aim(thread, queue, queue ? 1 : (tries.failures - 1) % kVisitsMax + 1);
-  if (!is_known)
-    return begin_first_round(thread, (queue ? poll_failures_ : tries.failures) / (kVisitsMax + 1) % 2 == 0);
-  phase_ = Phase::kLaterRound;
-  slopes_.assume_again(thread.registers);
-  begin_round(thread);
+  const bool keeps = (std::exchange(was_still_, false) && queue) || idles;
+  if (is_known) return begin_later_round(thread, keeps);
+  begin_first_round(thread, (queue ? poll_failures_ : tries.failures) / (kVisitsMax + 1) % 2 == 0, keeps);
 }
 
 // Any useful call restarts the count of fruitless ones, an idle one too. Other threads must find the proof
@@ -66,14 +72,14 @@ void PollSkipper::consider(Thread& thread, const void* queue) {
 void PollSkipper::unless_disturbed(Thread& thread, void (*action)(Thread&)) {
   const Phase phase = std::exchange(phase_, Phase::kOff);
   Host& host = this_host();
-  const uint64_t turn = host.core.turns(), happenings = host.happenings;
+  const uint64_t turn = host.core.turns(), happenings = loud_happenings(host);
   const int64_t calls = host.spin.calls;
   const VirtualTime worked_at = thread.worked_at;
   const Duration polling = host.meter.times().polling;
   host.spin.idle.read = {};
   action(thread);
   const bool is_idle = host.spin.idle.read.bytes != 0 && host.meter.times().polling == polling;
-  if (host.core.turns() == turn && host.happenings == happenings && is_left_alone() &&
+  if (host.core.turns() == turn && loud_happenings(host) == happenings && is_left_alone() &&
       (is_idle || (host.spin.calls >= calls && thread.worked_at == worked_at)))
     phase_ = phase;
 }
@@ -105,34 +111,47 @@ int64_t PollSkipper::skip(Thread& thread, int64_t proven, Duration period, uint3
   return rounds;
 }
 
-// After an idle call. True if it has skipped a known round, or awaits the end of one.
+// After an idle call or an empty poll. True if it has skipped a known round, or awaits the end of one.
 bool PollSkipper::recalls(Thread& thread) {
   Host& host = this_host();
-  const auto [found, happenings, turn, polling] = std::exchange(awaited_, {});
+  const auto [found, happenings, turn, calls, polling] = std::exchange(awaited_, {});
+  const Trail trail = std::exchange(host.spin.trail, {});
   if (const KnownRound* round = found.round;
-      round && now() == round->start + round->period && host.spin.idle.others == round->calls &&
-      thread.registers.rip == round->rip && host.happenings == happenings && host.core.turns() == turn &&
-      host.meter.times().polling == polling) {
-    skip(thread, std::min<uint64_t>(found.rounds, kSkipMax / round->period), round->period, round->steps,
-         true);
-    host.spin.polls_to_pass = kRealRounds + 1;
+      round && trail.from == round->start && now() == round->start + round->period &&
+      trail.hash == round->trail && (round->idles || host.spin.calls == calls + round->fruitless_calls) &&
+      thread.registers.rip == round->rip && loud_happenings(host) == happenings &&
+      host.core.turns() == turn && host.meter.times().polling == polling &&
+      !(host.rdma && host.rdma->has_touched_watched())) {
+    const int64_t rounds = skip(thread, std::min<uint64_t>(found.rounds, kSkipMax / round->period),
+                                round->period, round->steps, round->idles);
+    host.spin.calls += rounds * round->fruitless_calls;
+    host.spin.polls_to_pass = (kRealRounds + 1) * round->polls;
+    kept_in_vain_ = 0;
     if (found.rounds >= kRoundsToKeepMin)
       idle_stops_to_pass_ = std::max(idle_stops_to_pass_, kIdleStopsToPassMin);
     return true;
   }
-  awaited_ = {known_.find(thread, slopes_), host.happenings, host.core.turns(), host.meter.times().polling};
-  host.spin.polls_to_pass = awaited_.found.round ? 0 : kPollsToPassMin;
-  return awaited_.found.round != nullptr;
+  awaited_ = {known_.find(thread, slopes_), loud_happenings(host), host.core.turns(), host.spin.calls,
+              host.meter.times().polling};
+  const KnownRound* round = awaited_.found.round;
+  if (round) host.spin.trail = {now()};
+  host.spin.polls_to_pass = round ? round->polls - 1 : kPollsToPassMin;
+  return round != nullptr;
 }
 
-void PollSkipper::keep(const Thread& thread) {
+// A loop whose inputs never recur keeps ever fewer.
+void PollSkipper::keep(const Thread& thread, int64_t fruitless_calls) {
+  if (++kept_in_vain_ > kKeptInVainMax && !std::has_single_bit(kept_in_vain_)) return;
   awaited_ = {};
   KnownRound* round = known_.add(thread, slopes_);
   if (!round) return;
   round->start = start_.time;
   round->period = period_;
   round->steps = steps_;
-  round->calls = this_host().spin.idle.others;
+  round->polls = polls_;
+  round->idles = idles_;
+  round->fruitless_calls = fruitless_calls;
+  round->trail = this_host().spin.trail.hash;
 }
 
 void PollSkipper::end_later_round(Thread& thread) {
@@ -143,8 +162,10 @@ void PollSkipper::end_later_round(Thread& thread) {
   slopes_.require(!idles_ || calls == 0);
   const int64_t proven = conclude(thread);
   has_proven_ = proven != 0;
-  if (keeps_ && is_lasting_ && idles_ && polls_ == 1 && proven >= kRoundsToKeepMin && !host.rdma)
-    keep(thread);
+  was_still_ = has_proven_ && slopes_.changes_nothing_live();
+  if (keeps_ && is_lasting_ && (idles_ ? polls_ == 1 : polls_ != 0) && proven >= kRoundsToKeepMin)
+    keep(thread, calls);
+  host.spin.trail = {};
   const int64_t rounds = skip(thread, proven, period_, steps_, idles_);
   if (rounds == 0) return;
   slopes_.advance(rounds);

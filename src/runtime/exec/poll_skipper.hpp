@@ -38,7 +38,7 @@ class PollSkipper final : public LoopProof {
   void skip_rest_of_turn(Thread& thread);
   int64_t skip(Thread& thread, int64_t proven, Duration period, uint32_t steps, bool idles);
   bool recalls(Thread& thread);
-  void keep(const Thread& thread);
+  void keep(const Thread& thread, int64_t fruitless_calls);
 
   // After slices. Results depend on which turns are skipped, and a debugger stops the skipping of polls. So
   // the two share nothing.
@@ -55,8 +55,11 @@ class PollSkipper final : public LoopProof {
   struct {
     KnownRounds::Found found;
     uint64_t happenings = 0, turn = 0;
+    int64_t fruitless_calls = 0;
     Duration polling{};  // as the meter has it
   } awaited_;
+  bool was_still_ = false;           // the last try has proven a round that changes nothing live
+  uint32_t kept_in_vain_ = 0;        // rounds that could be kept, since one was of use
   uint32_t idle_stops_to_pass_ = 0;  // with no new proof
 };
 

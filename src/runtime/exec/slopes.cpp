@@ -53,6 +53,7 @@ void Slopes::begin(Registers& registers, bool is_alone) {
   rounds_ = UINT64_MAX;
   r11_has_flags_ = notes_reads_ = are_flags_spoilt_ = is_parity_steady_ = false;
   read_words_.resize(0);
+  sourced_cells_ = 0;
   std::ranges::fill(hints_, 0);
   save_lanes();
   cells_.resize(kFixed);
@@ -70,16 +71,20 @@ void Slopes::assume() {
   }
   curves_.clear();
   if (is_alone_) read_words_.clear();
+  sourced_cells_ = is_alone_ && notes_reads_ ? cells_.size() : 0;
+  for (Cell& cell : cells().first(sourced_cells_)) {
+    read_words_.push_back({cell.place, 0});
+    if (cell.slope == 0) cell.source = read_words_.size();
+  }
   began_so_ = r11_has_flags_;
   if (r11_has_flags_) cells_[kR11].assumed = cells_[kR11].slope = 0;
   start_flags_ = registers_->flags;
   start_vectors_ = present_vectors(is_alone_);
 }
 
-void Slopes::assume_again(Registers& registers) {
+void Slopes::assume_again(Registers& registers, bool notes_reads) {
   Vector<Cell> known(arena());
   known.append(cells_.data(), cells_.size());
-  const bool notes_reads = notes_reads_;
   begin(registers, is_alone_);
   notes_reads_ = notes_reads;
   while (cells_.size() < known.size() && !has_failed())
@@ -93,8 +98,12 @@ uint64_t Slopes::conclude() {
   require(!current.host->rdma || !current.host->rdma->has_touched_watched());
   if (r11_has_flags_) cells_[kR11].start = registers_->r11;
   if (is_alone_) save_lanes();
-  for (Cell& cell : cells()) {
-    if (cell.is_live) add_uses(cell.source, 1);
+  for (size_t own = 0; Cell & cell : cells()) {
+    const bool has_own = ++own <= sourced_cells_;
+    if (cell.is_live && !(has_own && cell.source == own)) {  // it is not back in its place
+      add_uses(cell.source, 1);
+      add_uses(has_own ? own : 0, 1);
+    }
     if (is_alone_ && !cell.is_live) cell = {cell.place, *cell.place};
     if (cell.curve != 0) write_cell(cell, 0, 64, held({*cell.place, 0, cell.curve}));
     require(cell.bent == 0 && cell.slope == cell.assumed && *cell.place == cell.start + cell.slope);
@@ -311,8 +320,8 @@ Slopes::Value Slopes::compute(const Effect& effect) {
   const unsigned bits = effect.operands[1].bytes * 8;
   Value first = read(effect.operands[1]), second = read(effect.operands[2]);
   const Operand& target = effect.operands[0];
-  if (effect.kind == Effect::Kind::kMove && target.kind == Operand::Kind::kRegister &&
-      target.bytes == kWordBytes)
+  if (effect.kind == Effect::Kind::kMove && first.source != 0 && target.bytes == kWordBytes &&
+      (target.is_memory() ? place_of(target) % kWordBytes == 0 : target.kind == Operand::Kind::kRegister))
     add_uses(first.source, -1);
   const bool compares = effect.kind == Effect::Kind::kSubtract && target.kind == Operand::Kind::kNone;
   if (compares && (first.source | second.source) != 0 && (first.curve | second.curve) != 0)

@@ -13,6 +13,7 @@
 // changes. The halves of xmm registers have slopes too.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 
@@ -34,7 +35,7 @@ class Slopes {
   void assume();
 
   // In place of the first round, just after a call: assumes the slopes that the last proof concluded.
-  void assume_again(Registers& registers);
+  void assume_again(Registers& registers, bool notes_reads);
 
   // Before each instruction but a call.
   void follow(const contract::Effect& effect, uint64_t next_rip);
@@ -54,10 +55,11 @@ class Slopes {
   struct Input {
     const uint64_t* place;
     uint64_t value;
-    bool is_only_compared;  // with curves, so that only its sign matters
+    bool may_vary;  // it is only moved, or compared with curves, so that only its sign matters
   };
+  bool changes_nothing_live() const { return std::ranges::none_of(cells(), &Cell::slope); }
   bool can_be_kept() const;
-  void describe(Vector<Input>& inputs, Curves& curves);
+  void describe(Vector<Input>& inputs, Vector<const uint64_t*>& written, Curves& curves);
   void save_lanes();  // to where inputs find them
   static VectorState present_vectors(bool without_lanes);
 
@@ -81,7 +83,7 @@ class Slopes {
   struct Value {
     uint64_t now = 0, slope = 0;
     Curves::Id curve = 0;  // in place of a slope
-    uint16_t source = 0;   // if it is the whole of a word that is only read: 1 + its place in read_words_
+    uint16_t source = 0;   // if it is the whole of a word as the round found it: 1 + its place in read_words_
 
     bool is_steady() const { return slope == 0 && curve == 0; }
   };
@@ -100,7 +102,7 @@ class Slopes {
 
   struct ReadWord {
     const uint64_t* place;
-    int uses;  // but for moves to registers, and comparisons with curves
+    int uses;  // but for moves of it all, and comparisons with curves
   };
 
   static constexpr size_t kRegisters = 16, kLanes = 32, kFixed = kRegisters + kLanes;
@@ -153,6 +155,7 @@ class Slopes {
   bool are_flags_spoilt_;  // they may differ between rounds
   bool is_parity_steady_;  // it is that of comparing two doubles
   Vector<ReadWord> read_words_{arena()};
+  size_t sourced_cells_;         // so many of those come first, and stand for the cells in their order
   Vector<Cell> cells_{arena()};  // of the general registers, the lanes, and then words
   uint16_t hints_[256];          // by the low bits of a word's number, the last cell with those; or 0
   uint64_t lanes_[kLanes];       // a copy, made whenever it is needed

@@ -210,15 +210,17 @@ void Slopes::add_uses(uint16_t source, int uses) {
 }
 
 bool Slopes::can_be_kept() const {
-  return is_alone_ && notes_reads_ && curves_.has_all_ranges() && std::ranges::none_of(cells(), &Cell::slope);
+  return is_alone_ && notes_reads_ && curves_.has_all_ranges() && changes_nothing_live();
 }
 
-void Slopes::describe(Vector<Input>& inputs, Curves& curves) {
-  for (const Cell& cell : cells()) {
+void Slopes::describe(Vector<Input>& inputs, Vector<const uint64_t*>& written, Curves& curves) {
+  for (const Cell& cell : cells().subspan(kFixed)) written.push_back(cell.place);
+  for (const Cell& cell : cells().subspan(sourced_cells_)) {
     if (cell.is_live) inputs.push_back({cell.place, *cell.place});
   }
-  for (const auto& [place, uses] : read_words_) {
-    inputs.push_back({place, *place, uses == 0});
+  for (size_t index = 0; index < read_words_.size(); ++index) {
+    const auto& [place, uses] = read_words_[index];
+    if (index >= sourced_cells_ || cells_[index].is_live) inputs.push_back({place, *place, uses == 0});
     if (uses != 0) curves_.forget_source(place);
   }
   curves = curves_;

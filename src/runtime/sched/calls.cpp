@@ -150,7 +150,10 @@ const SyscallEntry* entry_of_call(const Thread& thread) {
   if (!reads_clock && !repeated) return false;
   host.core.advance_to(end);
   count_fruitless_call(host);
-  if (repeated) thread.calibration.note_other_call();
+  if (repeated) {
+    thread.calibration.note_other_call();
+    host.spin.trail.note(end, thread.registers.rax, repeated->result);
+  }
   reads_clock ? read_clock(thread.registers) : void(thread.registers.rax = repeated->result);
   return true;
 }

@@ -238,10 +238,18 @@ struct Process : ProcessCommon, ListNode<> {
 struct IdleCalls {
   uint32_t in_a_row = 0;
   VirtualTime last;
-  Region read{};  // by the last
-  // Hashes of the repeatable calls and their times: since the last, and between it and the one before.
-  uint64_t since = 0, others = 0;
+  Region read{};             // by the last
   bool is_followed = false;  // by a proof, which a stop would end
+};
+
+// A hash of the calls that have found nothing in one round of a loop. See exec/known_rounds.hpp.
+struct Trail {
+  void note(VirtualTime now, uint64_t call, long result) {
+    if (from != kNever) hash = mix(hash, to_ps(now - from), call, result);
+  }
+
+  VirtualTime from = kNever;  // while none is wanted
+  uint64_t hash = 0;
 };
 
 // How long the host has done nothing but poll. See polling.hpp.
@@ -255,6 +263,7 @@ struct Spin {
   uint8_t reads_amid_work = 0;  // see note_counted_call
   bool is_calm = false;         // nothing has happened since Skipping::next_look was set
   IdleCalls idle;
+  Trail trail;
 };
 
 // See exec/joint_skipper.hpp.

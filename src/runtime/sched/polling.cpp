@@ -68,7 +68,7 @@ void note_idle_call(const void* file, Region read) {
   Thread& thread = this_thread();
   IdleCalls& idle = host.spin.idle;
   const bool is_followed = idle.is_followed;
-  idle = {thread.worked_at == idle.last ? idle.in_a_row + 1 : 1, now(), read, 0, idle.since};
+  idle = {thread.worked_at == idle.last ? idle.in_a_row + 1 : 1, now(), read};
   if (is_followed || idle.in_a_row < kCallsOfLoopMin || host.is_counted || !host.port->config.skips_polling ||
       !runs_plainly(thread) || host.terminated || host.call_cost < kFruitlessCostMin ||
       thread.starving.is_on() || host.timers.next_time() <= now() + host.call_cost ||

@@ -78,6 +78,7 @@ inline void note_empty_poll(const void* queue) {
   Thread& thread = this_thread();
   thread.polled_in_vain = true;
   if (this_host().is_counted) return void(thread.last_polled_queue = queue);
+  spin.trail.note(now(), thread.registers.rax, 0);
   if (spin.calls < kCallsOfLoopMin || spin.polls_to_pass-- != 0) return;
   spin.polls_to_pass = kPollsBetweenStops;
   thread.polled_queue = queue;

@@ -7,8 +7,7 @@ namespace slowlight::runtime {
 [[gnu::noinline]] void Repeats::note(const contract::Registers& registers, long result, uint32_t arguments,
                                      const msghdr* header, const timespec* timeout) {
   is_noted_ = true;
-  if (IdleCalls& idle = this_host().spin.idle; idle.in_a_row != 0)
-    idle.since = mix(idle.since, to_ps(now() - idle.last), registers.rax, result);
+  this_host().spin.trail.note(now(), registers.rax, result);
   if (count_ == kCallsMax || (header && header->msg_iovlen > std::size(calls_[0].vectors))) return;
   if (!calls_) calls_ = static_cast<Call*>(arena().allocate(kCallsMax * sizeof(Call)));
   Call& call = calls_[count_++];

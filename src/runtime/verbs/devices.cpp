@@ -87,6 +87,7 @@ class Devices final : public Rdma, private nic::Relay {
 
   bool watches_any() const override { return watched_.end != 0; }
   bool has_touched_watched() const override { return has_touched_watched_; }
+  uint64_t quiet_happenings() const override { return quiet_happenings_; }
 
   void await_only_watched(bool only) override {
     awaits_only_watched_ = only;
@@ -147,6 +148,7 @@ class Devices final : public Rdma, private nic::Relay {
     bool is_quiet = true;
     for (; is_next_due(); run_next()) is_quiet &= accessed_by(record_at(next_)) != nullptr;
     this_host().event_was_quiet = is_quiet;
+    quiet_happenings_ += is_quiet;
     arm();
   }
 
@@ -193,6 +195,7 @@ class Devices final : public Rdma, private nic::Relay {
 
   const uint8_t *next_ = nullptr, *end_ = nullptr;  // of this activation's events
   Timer timer_ = Timer::calling<&Devices::run_due>(this);
+  uint64_t quiet_happenings_ = 0;
   rdma::Watch watched_;
   bool has_touched_watched_ = false;
   bool awaits_only_watched_ = false;
