@@ -20,7 +20,7 @@ from dataclasses import dataclass, field
 from baseline_grid import FRAMING_BYTES, HEADER_BYTES
 from papers import Row, Settings, make_parser, print_table, run
 
-MTU, IP_AND_UDP_BYTES = 4200, 28
+MTU = 4200
 SHARE_MIN, SHARE_MAX, TOTAL_MIN = 0.5, 1.5, 0.85
 PAUSING = {"shared_buffer": {"size": "32MB"}, "pfc": {"priorities": [0, 3]}}
 MARKING = {"ecn": {"min": "40kB", "max": "160kB", "probability": 1, "at": "dequeue"}}
@@ -92,9 +92,7 @@ def play(name: str, pattern_name: str, patterns: dict[str, Pattern], options: ar
     with run(settings_of(name, pattern, options.stop_ms), options, flows) as output:
         rows = list(csv.DictReader((output / "goodput.csv").read_text().splitlines()))
     payload = min(4096 if name == "sctp" else pattern.payload, MTU - HEADERS[name])  # that bundles messages
-    # Over UDP, the transport's own headers count as goodput.
-    counted = payload if name.startswith(("tcp", "rdma")) else payload + HEADERS[name] - IP_AND_UDP_BYTES
-    efficiency = counted / (payload + HEADERS[name] + FRAMING_BYTES)
+    efficiency = payload / (payload + HEADERS[name] + FRAMING_BYTES)
     gbps = {(int(row["src"]), int(row["dst"])): float(row["gbps"]) / efficiency for row in rows}
     shares = [gbps.get(hosts, 0) / fair for hosts, fair in pattern.fair_gbps.items()]
     total = sum(gbps.get(hosts, 0) for hosts in pattern.fair_gbps) / sum(pattern.fair_gbps.values())
