@@ -28,6 +28,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Overlapping causal rounds: built, and dropped](overlapping-rounds.md)
 - [Causal sync with shared buffers, PFC and rerouting](promises-of-switches.md)
 - [The cut by planes](cut-by-planes.md)
+- [The training step on 16 machines, and head starts](the-step-on-16-machines.md)
 - [The switches' quick path](switch-speed.md)
 - [Switches that visit only their busy ports](busy-ports.md)
 - [Relaying frames, and spinning](relaying-frames.md)

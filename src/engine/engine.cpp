@@ -2,6 +2,7 @@
 
 #include "base/check.hpp"
 #include "engine/bands.hpp"
+#include "engine/head_start.hpp"
 #include "engine/partition.hpp"
 #include "engine/shards.hpp"
 #include "engine/thread_assigner.hpp"
@@ -87,6 +88,12 @@ bool Engine::advance_border(VirtualTime cap, VirtualTime floor, const Imports& i
 // Behind whole ToRs, the hosts' last step before an exchange makes packets that are needed only after it.
 // Under the cut by pods, hosts that lag would shorten the cores' promise. See journal/cut-by-planes.md.
 bool Engine::advance_switches(VirtualTime cap, VirtualTime floor, const Imports& imports) {
+  if (gives_head_starts_ && !head_start_) head_start_ = std::make_unique<HeadStart>(*partition_, *pool_);
+  if (gives_head_starts_ && head_start_->is_possible(cap)) {
+    advance(cap, floor, imports);
+    head_start_->give(cap, std::bind_front(&Engine::group_progress, this));
+    return false;
+  }
   holds_hosts_ = true;
   advance(cap, floor, imports);
   holds_hosts_ = false;
@@ -198,7 +205,11 @@ void Engine::set_remote_progress(ElementId remote, VirtualTime time) {
 
 VirtualTime Engine::progress(ElementId local) const {
   CHECK(partition_->is_local(local) && assigner_);
-  const GroupId group = partition_->position(local).group;
+  const VirtualTime reached = group_progress(partition_->position(local).group);
+  return head_start_ ? std::max(reached, head_start_->sent_until(local)) : reached;
+}
+
+VirtualTime Engine::group_progress(GroupId group) const {
   progress_.resize(partition_->groups.size());
   std::optional<VirtualTime>& known = progress_[group];
   if (!known) known = partition_->horizons->progress(group);

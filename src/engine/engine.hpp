@@ -23,6 +23,7 @@
 namespace slowlight {
 
 class Bands;
+class HeadStart;
 class Shards;
 class ThreadAssigner;
 class ThreadPool;
@@ -74,6 +75,10 @@ class Engine {
   // returns true, and an advance() with the same times does the rest, for which no peer waits. That comes
   // before any new remote progress.
   bool advance_border(VirtualTime cap, VirtualTime floor, const Imports& imports);
+
+  // From now on, under the cut by planes and behind whole ToRs: whether that leaves the hosts' last step for
+  // later, or makes it, and so lets the ToRs send for two links more (head_start.hpp).
+  void give_head_starts(bool does) { gives_head_starts_ = does; }
 
   // The same as advance() for a partition that owns all, but moves the cap on while the threads work, so that
   // they need not meet. Well before the cap, any one of them gives `extend` the earliest unfinished work
@@ -161,6 +166,7 @@ class Engine {
 
  private:
   bool advance_switches(VirtualTime cap, VirtualTime floor, const Imports& imports);
+  VirtualTime group_progress(uint32_t group) const;
   void hold_hosts();
   void find_entries(VirtualTime floor);
 
@@ -173,7 +179,8 @@ class Engine {
   std::vector<VirtualTime> entries_;                          // by group, for the horizon tracker
   mutable std::vector<std::optional<VirtualTime>> progress_;  // by group, once asked for
   VirtualTime goal_ = kNever;
-  bool holds_hosts_ = false;
+  std::unique_ptr<HeadStart> head_start_;  // null until one is wanted
+  bool holds_hosts_ = false, gives_head_starts_ = false;
 };
 
 }  // namespace slowlight

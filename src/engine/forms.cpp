@@ -69,7 +69,10 @@ Census Engine::census() {
   for (GroupId id = 0; id < partition.groups.size(); ++id) {
     const Grouping::Group& group = (*partition.grouping)[id];
     VirtualTime& reached = census.reached[static_cast<size_t>(group.stage)];
-    reached = std::min(reached, progress(group.elements.front()));
+    // Only ToRs differ within a group.
+    for (const ElementId element :
+         std::span(group.elements).first(group.stage == Stage::kTorDown ? group.elements.size() : 1))
+      reached = std::min(reached, progress(element));
   }
   return census;
 }

@@ -20,7 +20,11 @@ class Inbox {
   size_t packets_max(VirtualTime horizon) const;
 
   // Gives each of those to `deal`, and returns their number. Bundles that this empties go to `recycler`.
-  size_t take(VirtualTime horizon, Outbox& recycler, const auto& deal);
+  size_t take(VirtualTime horizon, Outbox& recycler, const auto& deal) {
+    return take(horizon, recycler, deal, [](const Packet&) { return true; });
+  }
+  // Only those that are wanted.
+  size_t take(VirtualTime horizon, Outbox& recycler, const auto& deal, const auto& is_wanted);
 
   void recycle_all(Outbox& recycler);
 
@@ -37,7 +41,7 @@ class Inbox {
   VirtualTime earliest_ = kNever;
 };
 
-size_t Inbox::take(VirtualTime horizon, Outbox& recycler, const auto& deal) {
+size_t Inbox::take(VirtualTime horizon, Outbox& recycler, const auto& deal, const auto& is_wanted) {
   size_t taken = 0;
   earliest_ = kNever;
   for (size_t i = 0; i < bundles_.size(); ++i) {
@@ -47,7 +51,7 @@ size_t Inbox::take(VirtualTime horizon, Outbox& recycler, const auto& deal) {
       uint32_t kept = 0;
       VirtualTime earliest = kNever;
       for (const Packet& packet : bundle.packets()) {
-        if (packet.time < horizon) [[likely]] {
+        if (packet.time < horizon && is_wanted(packet)) [[likely]] {
           deal(packet);
         } else {
           earliest = std::min(earliest, packet.time);

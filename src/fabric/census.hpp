@@ -42,7 +42,7 @@ struct Census {
     needs_joined |= other.needs_joined;
   }
 
-  // By stage: none of its elements does anything more before this.
+  // By stage: none of its elements does anything more before this, but for what ToRs send to their hosts.
   std::array<VirtualTime, static_cast<size_t>(Stage::kTorDown) + 1> reached;
   std::vector<std::pair<NodeId, Stock>> stocks;  // a switch may have several, or none
   uint64_t unrouted_lossy_bytes = 0;             // whose way depends on the queues that they meet

@@ -26,6 +26,8 @@ class FullSwitch final : public SwitchElement {
   Bytes save_port(uint32_t port) override;
   void adopt_port(uint32_t port, ByteView state) override;
   VirtualTime end_adoptions() override;
+  bool surely_admits(const Influx& influx) override;
+  VirtualTime run_up_ports(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace) override;
 
  private:
   struct Turn {
@@ -90,6 +92,7 @@ class FullSwitch final : public SwitchElement {
   // full_switch_apart.cpp
   bool are_ports_independent(std::span<const Packet> arrivals, VirtualTime horizon, Workspace& workspace);
   bool admits_each_input(std::span<const Packet> arrivals, Workspace& workspace) const;
+  uint64_t lossy_queue_max() const;
   void run_apart(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace);
   void deal_out(std::span<Packet> arrivals, Workspace& workspace);
   void run_alone(uint32_t port, PortArrivals arrivals, VirtualTime horizon, Workspace& workspace);

@@ -30,13 +30,18 @@ bool FullSwitch::admits_each_input(std::span<const Packet> arrivals, Workspace& 
   std::vector<uint64_t>& by_input = workspace.bytes_by_input;
   by_input.assign(received_.size(), 0);
   const uint32_t lossless = admission_.buffer.lossless();
-  uint64_t lossy_bytes = 0, lossy_queue_max = 0;
+  uint64_t lossy_bytes = 0;
   for (const Packet& packet : arrivals) {
     by_input[packet.to.input()] += packet.bytes;
     lossy_bytes += packet.bytes * uint64_t{~lossless >> packet.priority() & 1};
   }
-  for (const PortExtras& extras : extras_) lossy_queue_max = std::max(lossy_queue_max, extras.lossy_bytes);
-  return admission_.buffer.surely_admits(by_input, lossy_queue_max + lossy_bytes);
+  return admission_.buffer.surely_admits(by_input, lossy_queue_max() + lossy_bytes);
+}
+
+uint64_t FullSwitch::lossy_queue_max() const {
+  uint64_t most = 0;
+  for (const PortExtras& extras : extras_) most = std::max(most, extras.lossy_bytes);
+  return most;
 }
 
 // A port has work if it gets a packet or has a turn. The turns are given anew afterwards.

@@ -58,11 +58,8 @@ void Promiser::consider(const Census& census, VirtualTime floor) {
 
 // The most IP bytes that one input can begin at or after `from`, and have handled before `until`.
 uint64_t Promiser::carry(const Feed& feed, VirtualTime from, VirtualTime until) const {
-  constexpr uint64_t kBitPicoseconds = 8'000'000'000'000;
   if (from >= until - feed.latency) return 0;
-  const uint64_t sending_ps = to_ps(until - feed.latency - from) - 1;
-  const auto on_wire =
-      static_cast<uint64_t>(__uint128_t{feed.rate.bits_per_second} * sending_ps / kBitPicoseconds);
+  const uint64_t on_wire = wire_bytes_in(until - feed.latency - from - Duration{1}, feed.rate);
   if (on_wire < wire_bytes(0)) return 0;
   // A rest that is too short for a packet counts too, since an earlier packet may be that much shorter.
   const uint32_t mtu = topology_.mtu(), rest = on_wire % wire_bytes(mtu);

@@ -26,6 +26,12 @@ class BrokenSwitchPromise : public ModelError {
 // A bit for each priority that is lossless on every link into a switch. A census counts all others as lossy.
 uint8_t lossless_everywhere(const SwitchSettings& settings, const Topology& topology);
 
+// What a link sends in so long, with framing, and rounded down.
+constexpr uint64_t wire_bytes_in(Duration time, Rate rate) {
+  constexpr uint64_t kBitPicoseconds = 8'000'000'000'000;
+  return static_cast<uint64_t>(__uint128_t{rate.bits_per_second} * to_ps(time) / kBitPicoseconds);
+}
+
 class Promiser {
  public:
   // `layout` is the split form, and outlives it.

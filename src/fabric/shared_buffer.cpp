@@ -39,6 +39,15 @@ bool SharedBuffer::surely_admits(std::span<const uint64_t> bytes_by_input, uint6
   return total <= free_bytes_ && bytes_max <= rule_.threshold_with(free_bytes_ - total);
 }
 
+// Usually one input might hold all that is queued, which spares a look at each.
+bool SharedBuffer::surely_admits(uint32_t inputs, uint64_t bytes_each, uint64_t queue_bytes_max) const {
+  if (!unpausable_bytes.empty() || inputs * bytes_each > free_bytes_) return false;
+  const uint64_t threshold = rule_.threshold_with(free_bytes_ - inputs * bytes_each);
+  const auto has_room = [&](const InputState& input) { return input.held_max() + bytes_each <= threshold; };
+  return queue_bytes_max <= threshold &&
+         (rule_.all_bytes - free_bytes_ + bytes_each <= threshold || std::ranges::all_of(inputs_, has_room));
+}
+
 void SharedBuffer::add_held(std::span<uint64_t> by_input) const {
   for (size_t index = 0; const InputState& input : inputs_) by_input[index++] += input.held_max();
 }

@@ -54,6 +54,7 @@ class SharedBuffer {
   // The same for more, if it is spread over the inputs. `queue_bytes_max` is the most that a lossy queue
   // could then hold.
   bool surely_admits(std::span<const uint64_t> bytes_by_input, uint64_t queue_bytes_max) const;
+  bool surely_admits(uint32_t inputs, uint64_t bytes_each, uint64_t queue_bytes_max) const;
 
   void take_lossless(uint32_t input, uint32_t priority, uint32_t bytes) {
     take(bytes);

@@ -18,6 +18,12 @@ namespace slowlight {
 struct PortExtras;
 struct TreeRoute;
 
+// Bounds on the bytes that come to a ToR in some stretch of time.
+struct Influx {
+  uint64_t on_each = 0;                            // input
+  std::array<uint64_t, kPriorities> from_hosts{};  // together
+};
+
 class SwitchElement {
  public:
   SwitchElement(Network& network, ElementId id);
@@ -82,6 +88,16 @@ class SwitchElement {
   // A new one takes those up, the packets by requeue(). end_adoptions() returns what run() would.
   virtual void adopt_port(uint32_t /*port*/, ByteView /*state*/) { require_fit(false); }
   virtual VirtualTime end_adoptions() { return kNever; }
+
+  // ---- For a whole ToR of a fat tree: see engine/head_start.hpp.
+
+  // Whether it would pause nobody and refuse nothing, even if nothing left.
+  virtual bool surely_admits(const Influx& /*influx*/) { return false; }
+
+  // Then, like run() for its up ports alone. `arrivals` are all that come for those.
+  virtual VirtualTime run_up_ports(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace) {
+    return SwitchElement::run(arrivals, horizon, workspace);
+  }
 
  protected:
   // Adds the most that each input has queued at one lossless priority.

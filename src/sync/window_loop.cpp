@@ -30,6 +30,7 @@ WindowLoop::WindowLoop(const PartitionPlan& plan, transport::Carrier& carrier, E
       times_(times),
       stride_(plan.skew_bound),
       slicer_(plan.placement.stride),
+      gait_(plan.self == 0 && plan.layout.cut() == Cut::kPlanes && plan.layout.whole_tors()),
       synchronizer_(rules_of(plan), start, first_total()),
       forms_(plan.changes_form() ? std::make_unique<FormKeeper>(plan, driver, engine) : nullptr) {}
 
@@ -93,8 +94,15 @@ std::optional<RunningWindow> WindowLoop::open(const pacing::Pacer& pacer, EpochC
 void WindowLoop::note_computed(RunningWindow& window, VirtualTime reached, const pacing::Pacer& pacer) const {
   window.computed_at = transport::WallClock::now();
   window.own = local_share();
+  gait_.tell(window.own);
   window.own.compute_us = (window.compute_time() + untold_time_) / 1us;
   if (pacer.over_budget(reached, window.computed_at)) window.own.flags |= window::Share::kOverBudget;
+}
+
+void WindowLoop::judge_gait(const RunningWindow& window) {
+  const bool counts = engine_.form().cut() == Cut::kPlanes && !driver_.exchange().has_match();
+  const WallDuration took = transport::WallClock::now() - window.opened_at;
+  gait_.on_window(window, window.total, counts ? std::optional(took) : std::nullopt);
 }
 
 void WindowLoop::close(const RunningWindow& window, EpochResult& result) {
@@ -114,6 +122,7 @@ bool WindowLoop::compute(const RunningWindow& window, const window::Slicer::Goal
   Engine::Imports imports = driver_.open(window, engine_);
   if (goals.first) compute_slice(window, *goals.first, std::exchange(imports, {}));
   engine_.set_goal(goals.whole);
+  engine_.give_head_starts(!gait_.holds_hosts());
   return engine_.advance_border(window.cap, window.floor, imports);
 }
 
@@ -164,6 +173,7 @@ void WindowLoop::run_together(const pacing::Pacer& pacer, SkewRecord& skew, Epoc
     if (forms_) forms_->hear_census(window.total.next);
     // None of what has come is earlier than the next window's floor.
     if (goals.ahead || driver_.has_imports()) times_.next_ns = to_ns(window.total.next);
+    judge_gait(window);
     stride_.on_window(window.total.compute_us * 1us, pacer.is_paced());
     result.costs.critical_s += window.total.compute_us * 1e-6;
     result.costs.exchange_s +=

@@ -8,6 +8,7 @@
 #include "sync/form_keeper.hpp"
 #include "sync/pacing/pacer.hpp"
 #include "sync/pacing/stride.hpp"
+#include "sync/window/gait.hpp"
 #include "sync/window/slicer.hpp"
 
 namespace slowlight {
@@ -49,6 +50,7 @@ class WindowLoop {
   void compute_slice(const RunningWindow& window, VirtualTime goal, const Engine::Imports& imports);
   void work_ahead(RunningWindow& window, VirtualTime goal);
   void note_computed(RunningWindow& window, VirtualTime reached, const pacing::Pacer& pacer) const;
+  void judge_gait(const RunningWindow& window);
   void close(const RunningWindow& window, EpochResult& result);
 
   void run_together(const pacing::Pacer& pacer, SkewRecord& skew, EpochResult& result);
@@ -64,6 +66,7 @@ class WindowLoop {
   PublishedTimes& times_;
   pacing::Stride stride_;
   window::Slicer slicer_;
+  window::Gait gait_;
   VirtualTime next_ = kNever;                     // as published when the last window had ended
   transport::WallClock::duration untold_time_{};  // computed since the last share, so it counts in the next
   uint64_t overlaps_ = 0, slices_ = 0;

@@ -84,8 +84,12 @@ TEST(Forms, nor_do_they_under_the_cut_by_planes) {
               testing::IsSupersetOf({"pause a ToR", "pause a core", "refuse", "turn up"}));
 }
 
-constexpr ToyPlacement kPlanesApart{
-    .partitions = 8, .causal = true, .epochs = false, .cut = Cut::kPlanes, .whole_planes = true};
+constexpr ToyPlacement kPlanesApart{.partitions = 8,
+                                    .causal = true,
+                                    .epochs = false,
+                                    .cut = Cut::kPlanes,
+                                    .whole_planes = true,
+                                    .head_starts = 0};
 constexpr ToyPlacement kPodsApart{.partitions = 4, .causal = true, .epochs = false, .whole_pods = true};
 
 TEST(Forms, one_tight_switch_among_roomy_ones_changes_no_result) {
@@ -232,6 +236,18 @@ TEST(Forms, and_two_while_cores_pause_with_the_hosts_left_for_after_it) {
   EXPECT_EQ(result.changes_of_form, 1);
   EXPECT_GT(links_per_exchange(result), 1.95);
   EXPECT_GT(result.overlaps, 7 * result.advances);
+  expect_same(simulate_naively(scenario), std::move(result));
+}
+
+TEST(Forms, or_three_with_head_starts) {
+  Scenario scenario = steady_load(kFourPods, std::string(kOneLosslessPriority) + "trace: {packets: all}\n");
+  SwitchSettings& switches = scenario.experiment.switches;
+  switches.tiers[static_cast<size_t>(Tier::kCore)].shared_buffer.value().alpha = 0.002;
+  ToyPlacement placement = kPlanesApart;
+  placement.head_starts = 1;
+  ToyResult result = run_on_engines(scenario, placement);
+  EXPECT_GT(result.totals[scenario.topology.find("agg0.0").value()].pauses, 20);
+  EXPECT_GT(links_per_exchange(result), 2.9);
   expect_same(simulate_naively(scenario), std::move(result));
 }
 

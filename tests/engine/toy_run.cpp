@@ -121,6 +121,10 @@ class ToyRun {
       const VirtualTime cap =
           std::min({end, floor + (placement_.causal ? kSkewBound : window_), limit_of_form(floor)});
       std::vector<Engine*> unfinished;
+      if (result_.advances % 4 == 0) {
+        const bool gives = static_cast<double>(turns_.below(100)) < 100 * placement_.head_starts;
+        for (const auto& engine : engines_) engine->give_head_starts(gives);
+      }
       for (PartitionId id = 0; id < engines_.size(); ++id) {
         if (!placement_.overlaps) {
           engines_[id]->advance(cap, floor, imports(id));
@@ -175,8 +179,10 @@ class ToyRun {
       for (const auto& engine : engines_) census_->add(engine->census());
     }
     promises_.clear();
-    for (ElementId id = 0; placement_.causal && id < owners_.size(); ++id)
+    for (ElementId id = 0; placement_.causal && id < owners_.size(); ++id) {
       promises_.push_back(engines_[owners_[id]]->progress(id));
+      if (layout_->element(id).stage == Stage::kTorDown) promises_.back() += placement_.tors_overpromise;
+    }
     sent_parcels_ = std::exchange(exports_, {});
   }
 
@@ -222,7 +228,7 @@ class ToyRun {
   Layout by_pods_;
   std::optional<Layout> layout_;
   std::vector<ToyHost> hosts_;
-  Random random_;
+  Random random_, turns_{placement_.seed + 1};
   Owners owners_;
   Duration window_{};
   std::optional<FormRule> rule_;

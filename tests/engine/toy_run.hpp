@@ -21,6 +21,8 @@ struct ToyPlacement {
   bool whole_planes = false;
   const Experiment* promised_for = nullptr;  // the switches promise as if they had this one's settings
   bool overlaps = true;                      // what no peer waits for is done after the exchange
+  double head_starts = 0.5;     // the share of the windows in which ToRs get one, under the cut by planes
+  Duration tors_overpromise{};  // by so much
 };
 
 struct ToyResult : Observed {

@@ -4,7 +4,7 @@
 // the schedule. So in a light window a partition sends no other frames, and talks to few, steady peers.
 //
 // The shapes are timed at start-up, which avoids one that is several times worse. From then on the first
-// partition holds a contest among them (shape_contest.hpp), and each round names the shape of the next.
+// partition holds a contest among them (contest.hpp), and each round names the shape of the next.
 // The links are timed too, to decide whether to park bodies (mesh.hpp).
 #pragma once
 
@@ -13,8 +13,8 @@
 #include <span>
 #include <vector>
 
+#include "sync/window/contest.hpp"
 #include "sync/window/reduction.hpp"
-#include "sync/window/shape_contest.hpp"
 #include "transport/mesh.hpp"
 
 namespace slowlight::window {
@@ -69,6 +69,9 @@ class Exchange {
     if (contest_) contest_->on_window(last_shape_, took);
   }
 
+  // On the first partition: whether shapes are taking turns.
+  bool has_match() const { return contest_ && contest_->has_match(); }
+
   Share round(const Share& share = {}) {
     post(share);
     return finish();
@@ -111,8 +114,8 @@ class Exchange {
   std::deque<Way> ways_;
   const Way* way_ = nullptr;  // of the next round
   std::vector<Rival> rivals_;
-  std::optional<ShapeContest> contest_;  // among those, on the first partition
-  size_t last_shape_ = 0;                // the rival of the last round
+  std::optional<Contest> contest_;  // among those, on the first partition
+  size_t last_shape_ = 0;           // the rival of the last round
   std::vector<bool> has_data_ = std::vector<bool>(mesh_.partitions());
   std::string shape_name_;
   bool parks_bodies_ = false;

@@ -15,6 +15,7 @@ struct Share {
     kFlowsOutstanding = 2,
     kOverBudget = 4,     // the epoch has had its wall time
     kGoOn = 8,           // a paced epoch should cover more
+    kHoldHosts = 16,     // in the next window: see gait.hpp
     kCannotShift = 128,  // a host that is to change partitions cannot be saved
   };
 

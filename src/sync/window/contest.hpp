@@ -1,7 +1,7 @@
-// Finds the shape of exchange in which the run's own windows pass soonest, and follows the network and the
-// load as they change. It reads no clock.
+// Finds the way in which the run's own windows pass soonest, such as the shape of the exchange, and follows
+// the network and the load as they change. It reads no clock.
 //
-// Windows' times waver by far more than shapes differ. So a challenger and the champion take short turns,
+// Windows' times waver by far more than ways differ. So a challenger and the champion take short turns,
 // until one leads clearly. The loser rests for many times what the match has cost, so that trying costs
 // little, and a close rival is soon back.
 #pragma once
@@ -13,27 +13,34 @@
 
 namespace slowlight::window {
 
-class ShapeContest {
+class Contest {
  public:
-  // Shapes are known by their indexes.
-  ShapeContest(size_t shapes, size_t champion) : champion_(champion), rests_until_(shapes) {}
+  // Ways are known by their indexes. A change takes `settling` windows, which are not timed.
+  Contest(size_t ways, size_t champion, unsigned settling = 1)
+      : champion_(champion), settling_(settling), rests_until_(ways) {}
 
   size_t champion() const { return champion_; }
 
-  // The shape for the next rounds.
+  bool has_match() const { return match_.has_value(); }
+
+  // The way for the next windows.
   size_t wanted() const { return match_ && match_->is_challengers_turn() ? match_->challenger : champion_; }
 
-  // A window took so long, with its round in this shape. That may be one that was wanted earlier.
-  void on_window(size_t shape, WallDuration took);
+  // A window took so long in this way, which may be one that was wanted earlier. Where ways differ in what a
+  // window gains, that is given too, in any unit.
+  void on_window(size_t way, WallDuration took, double gained = 1);
 
  private:
+  struct Turn {
+    double took_s = 0, gained = 0;
+  };
   struct Match {
     // The challenger goes first in every other pair, so that a rising load favours neither.
     bool is_challengers_turn() const { return (turns + 1) % 4 < 2; }
 
     size_t challenger;
     unsigned turns = 0, windows = 0;  // that have ended; and of this turn
-    double pair_s = 0, lead_s = 0;    // both turns of this pair, and by how much the challenger's was shorter
+    Turn champions, challengers;      // of this pair
     double leads = 0, squares = 0;    // sums over the pairs, each as a share of a turn
     double lost_s = 0;                // in all of its turns, if the challenger is the slower
   };
@@ -41,8 +48,9 @@ class ShapeContest {
   void judge(Match& match);
 
   size_t champion_;
+  unsigned settling_;
   WallDuration now_{};                     // of all windows together
-  std::vector<WallDuration> rests_until_;  // by shape
+  std::vector<WallDuration> rests_until_;  // by way
   std::optional<Match> match_;
 };
 

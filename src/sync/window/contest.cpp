@@ -1,4 +1,4 @@
-#include "sync/window/shape_contest.hpp"
+#include "sync/window/contest.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -9,8 +9,7 @@
 namespace slowlight::window {
 namespace {
 
-// After one that is not timed, since the change falls in it. Even, since full and empty windows may
-// alternate.
+// Even, since full and empty windows may alternate.
 constexpr unsigned kTimedWindows = 6;
 
 constexpr unsigned kPairsMin = 4, kPairsMax = 16;
@@ -24,7 +23,7 @@ constexpr WallDuration kRestMin = 5s;
 
 }  // namespace
 
-void ShapeContest::on_window(size_t shape, WallDuration took) {
+void Contest::on_window(size_t way, WallDuration took, double gained) {
   now_ += took;
   if (!match_) {
     rests_until_[champion_] = WallDuration::max();
@@ -34,17 +33,26 @@ void ShapeContest::on_window(size_t shape, WallDuration took) {
     return;
   }
   Match& match = *match_;
-  if (shape != wanted() || match.windows++ == 0) return;
-  match.pair_s += to_seconds(took);
-  match.lead_s += to_seconds(shape == champion_ ? took : -took);
-  if (match.windows <= kTimedWindows) return;
+  if (way != wanted() || match.windows++ < settling_) return;
+  Turn& turn = way == champion_ ? match.champions : match.challengers;
+  turn.took_s += to_seconds(took);
+  turn.gained += gained;
+  if (match.windows < settling_ + kTimedWindows) return;
   match.windows = 0;
   if (++match.turns % 2 == 0) judge(match);
 }
 
-void ShapeContest::judge(Match& match) {
-  const double lead = 2 * match.lead_s / std::max(std::exchange(match.pair_s, 0), 1e-9);
-  match.lost_s -= std::exchange(match.lead_s, 0);
+void Contest::judge(Match& match) {
+  const Turn champions = std::exchange(match.champions, {}),
+             challengers = std::exchange(match.challengers, {});
+  // What each would take for their mean gain.
+  const double gained = std::max((champions.gained + challengers.gained) / 2, 1e-9);
+  const auto seconds = [&](const Turn& turn) {
+    return turn.took_s * gained / std::max(turn.gained, gained / 2);
+  };
+  const double champions_s = seconds(champions), challengers_s = seconds(challengers);
+  const double lead = 2 * (champions_s - challengers_s) / std::max(champions_s + challengers_s, 1e-9);
+  match.lost_s += challengers_s - champions_s;
   match.leads += lead;
   match.squares += lead * lead;
   const unsigned pairs = match.turns / 2;

@@ -1,4 +1,4 @@
-#include "sync/window/shape_contest.hpp"
+#include "sync/window/contest.hpp"
 
 #include <gtest/gtest.h>
 
@@ -11,7 +11,7 @@ namespace slowlight::window {
 namespace {
 
 // Windows that waver as on separate machines. A wish is granted a round late, as in a run.
-class ShapeContestTest : public testing::TestWithParam<unsigned> {
+class ContestTest : public testing::TestWithParam<unsigned> {
  protected:
   // Returns the time taken, over what the best shape alone would take.
   double run(std::vector<double> means_ms, size_t windows) {
@@ -25,7 +25,7 @@ class ShapeContestTest : public testing::TestWithParam<unsigned> {
     return total_ms / windows / std::ranges::min(means_ms);
   }
 
-  ShapeContest contest{5, 0};
+  Contest contest{5, 0};
 
  private:
   size_t next_ = 0;
@@ -33,20 +33,20 @@ class ShapeContestTest : public testing::TestWithParam<unsigned> {
   std::gamma_distribution<> noise_{6, 1. / 6};
 };
 
-TEST_P(ShapeContestTest, it_finds_the_best_shape_and_then_trying_costs_little) {
+TEST_P(ContestTest, it_finds_the_best_shape_and_then_trying_costs_little) {
   run({45, 300, 30, 40, 90}, 1500);
   EXPECT_EQ(contest.champion(), 2);
   EXPECT_LT(run({45, 300, 30, 40, 90}, 100'000), 1.04);
 }
 
-TEST_P(ShapeContestTest, it_follows_a_change_of_the_network) {
+TEST_P(ContestTest, it_follows_a_change_of_the_network) {
   run({1, 2, 2, 2, 2}, 100'000);
   EXPECT_EQ(contest.champion(), 0);
   run({60, 50, 50, 20, 50}, 3000);
   EXPECT_EQ(contest.champion(), 3);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ShapeContestTest, testing::Range(0U, 10U));
+INSTANTIATE_TEST_SUITE_P(Seeds, ContestTest, testing::Range(0U, 10U));
 
 }  // namespace
 }  // namespace slowlight::window
