@@ -14,13 +14,16 @@ uint16_t fold(uint64_t sum) {
 
 // The sum is the same in either byte order, so most of it is taken in the machine's.
 uint16_t internet_checksum(const uint8_t* bytes, uint32_t count, uint64_t sum) {
-  uint64_t lines = 0;
-  for (; count >= 64; count -= 64, bytes += 64) {
-    asm("clc; .irp at, 0, 8, 16, 24, 32, 40, 48, 56; adc \\at(%1), %0; .endr; adc $0, %0"
+  // Additions wait for each other's carries, so each two lines have a sum of their own.
+  uint64_t low = 0, high = 0;
+  for (; count >= 128; count -= 128, bytes += 128) {
+    uint64_t lines = 0;
+    asm("add (%1), %0; .irp at, 1,2,3,4,5,6,7,8,9,10,11,12,13,14,15; adc 8 * \\at(%1), %0; .endr; adc $0, %0"
         : "+r"(lines)
-        : "r"(bytes), "m"(*reinterpret_cast<const uint8_t(*)[64]>(bytes)));
+        : "r"(bytes), "m"(*reinterpret_cast<const uint8_t(*)[128]>(bytes)));
+    low += static_cast<uint32_t>(lines);
+    high += lines >> 32;
   }
-  uint64_t low = static_cast<uint32_t>(lines), high = lines >> 32;
   for (uint64_t word = 0; count >= sizeof word; count -= sizeof word, bytes += sizeof word) {
     __builtin_memcpy(&word, bytes, sizeof word);
     low += static_cast<uint32_t>(word);

@@ -12,6 +12,9 @@ struct KernelConfig {
   // A kernel starts so long before time zero, by its own clock.
   static constexpr Duration kBootTime = 1s;
 
+  // Of a real process, that its memory may be cut into.
+  static constexpr uint32_t kMappingsMax = 3000;
+
   struct Module {
     const char* name;
     const char* file;
@@ -33,7 +36,8 @@ struct KernelConfig {
   Duration interrupt_delay;
   bool segmentation_offload;
   bool receive_offload;
-  bool notes_payloads;  // false on a host that crashes, and in tests that compare with plain copies
+  bool notes_payloads;    // false on a host that crashes, and in tests that compare with plain copies
+  bool packs_boot_pages;  // likewise, and for a debugger, which reads the real process's memory
 };
 
 namespace block {

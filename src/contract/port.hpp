@@ -75,6 +75,11 @@ inline constexpr uint32_t kThreadsMax = 512;
 // depend on who is in its pack, or on whether anybody is.
 inline constexpr uint32_t kPackHostsMax = 64;
 
+// The ids in a pack of hosts with Linux's stack have one quotient by this. A process has 15 protection keys.
+inline constexpr uint32_t kKeyedHostsMax = 8;
+
+constexpr uint32_t doorbell_bit(HostId host) { return 1U << host % 32; }
+
 // Linux's default vm.max_map_count, which every worker's machine must allow.
 inline constexpr uint32_t kProcessMappingsMax = 65530;
 
@@ -88,6 +93,11 @@ inline constexpr uint64_t kBytes = 48ULL << 30;
 inline constexpr uint64_t kGapBytes = 4ULL << 30;
 
 constexpr Region of(HostId host) { return {0x4f00'0000'0000 - (host % kCount + 1) * kBytes, kBytes}; }
+
+// The lowest id whose plot has this address.
+constexpr HostId owner_of(uint64_t address) {
+  return HostId{static_cast<uint32_t>((of(HostId{0}).end() - 1 - address) / kBytes)};
+}
 
 // The page table of its block's near part. That ends a gigabyte, whose page directory it shares with the
 // guest's stack, heap and libraries.
@@ -345,7 +355,7 @@ struct Port {
   uint32_t message_bytes;
   uint32_t listener;  // 1 + the supervisor's HostRunner that sleeps until the next pause, or 0
   uint32_t state;     // a State
-  uint32_t doorbell;  // a futex that counts rings. A process sleeps on that of its first host.
+  uint32_t doorbell;  // a futex, with the doorbell_bit() of each due host. A process uses its first host's.
   Pause pause;
   Command command;
   bool overdue;        // the watchdog's SIGXCPU is meant for this host, or its own count has run out

@@ -37,6 +37,7 @@ struct Setup {
   bool streams;  // see link::copy_for_sending
   bool refuse_huge_pages;
   bool use_dispatch;  // Syscall User Dispatch, if the kernel has it
+  bool has_keys;      // see runtime/link/keys.hpp
   Filter fence;
 };
 
@@ -72,6 +73,7 @@ struct Spawn {
   };
 
   uint32_t process;  // its slot in the port; 0 if there are several hosts
+  bool uses_keys;
   uint32_t count;
   std::array<Member, kPackHostsMax> members;
 };

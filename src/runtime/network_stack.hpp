@@ -38,8 +38,8 @@ class NetworkStack : public Receiver {
   // Ends the wait of a thread whose Thread::linux_call this is, as a signal does, and at once.
   virtual void interrupt(void* /*call*/) {}
 
-  // For a bad access while HostCommon::in_kernel was set. True if it can now be made again.
-  virtual bool mend_fault_in_kernel(const void* /*address*/) { return false; }
+  // For a bad access. True if it can now be made again.
+  virtual bool mend_fault(const void* /*address*/) { return false; }
 
   // Fails the run, for a signal that came while HostCommon::in_kernel was set.
   virtual void fail_in_kernel(std::string_view /*what*/, const greg_t* /*registers*/) {}

@@ -228,8 +228,10 @@ void HostRunner::run_to_pauses(contract::Command command) {
     core_ = sched_getcpu();
     for (const Host* host : woken_) place(*host);
   }
-  for (size_t i = 0; i < woken_.size(); ++i) {
-    if (i == 0 || &woken_[i]->pack() != &woken_[i - 1]->pack()) woken_[i]->pack().ring();
+  for (uint32_t i = 0, due = 0; i < woken_.size(); ++i) {
+    due |= contract::doorbell_bit(woken_[i]->id());
+    if (i + 1 == woken_.size() || &woken_[i]->pack() != &woken_[i + 1]->pack())
+      woken_[i]->pack().ring(std::exchange(due, 0));
   }
   // The last to be woken is the likeliest to be the last to run.
   for (size_t i = woken_.size(); i-- > 0;) {
@@ -263,7 +265,8 @@ void HostRunner::nudge() {
 void HostRunner::spawn(const Pack& pack, uint32_t slot, std::span<const RestoreSteps> steps) {
   const std::vector<Host*>& hosts = pack.hosts;
   const Host& host = *hosts.front();
-  contract::protocol::Spawn request{slot};
+  contract::protocol::Spawn request{slot,
+                                    hosts.size() > 1 && needs_key(context_.experiment.host.of(host.id()))};
   for (Host* member : hosts) {
     request.members.at(request.count++) = {member->id(), member->block().place()};
     member->expect_process();

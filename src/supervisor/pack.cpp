@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "supervisor/host.hpp"
+#include "supervisor/process/machine.hpp"
 
 namespace slowlight::supervisor {
 namespace {
@@ -27,9 +28,9 @@ bool are_enough(size_t hosts, size_t hosts_each, unsigned threads) {
   return static_cast<double>(hosts) >= kRacksPerThreadMin * static_cast<double>(hosts_each * threads);
 }
 
-// Linux's stack is not translated, so nothing checks its pointers. An experiment may vouch for Linux's own.
+// Without keys nothing checks the pointers of Linux's stack. An experiment may vouch for Linux's own.
 bool may_share(const HostSettings& host) {
-  return !host.kernel ||
+  return !host.kernel || needs_key(host) ||
          (host.per_process != HostSettings::kAutomatic && host.kernel->recipe.modules.empty());
 }
 
@@ -45,6 +46,8 @@ size_t pack_number(const Experiment& experiment, const Topology& topology, HostI
 }
 
 }  // namespace
+
+bool needs_key(const HostSettings& host) { return host.kernel && has_protection_keys(); }
 
 size_t packs_per_thread(size_t hosts, unsigned threads) {
   const size_t each = hosts / threads;
@@ -71,9 +74,9 @@ void Pack::assign(std::vector<Host*> members) {
   for (Host* host : hosts) host->join(*this);
 }
 
-void Pack::ring() const {
+void Pack::ring(uint32_t due) const {
   uint32_t& doorbell = hosts.front()->block().port().doorbell;
-  std::atomic_ref(doorbell).fetch_add(1);
+  std::atomic_ref(doorbell).fetch_or(due);
   syscall(SYS_futex, &doorbell, FUTEX_WAKE, 1);
 }
 
@@ -83,19 +86,27 @@ std::vector<std::vector<size_t>> plan_packs(const Experiment& experiment, const 
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, {}, [&](size_t index) { return hosts[index]; });
   std::vector<std::vector<size_t>> packs;
-  for (size_t rank = 0, open = 0, last_number = SIZE_MAX; rank < order.size(); ++rank) {
+  // Hosts with kernels share only among themselves, so each kind has a pack open.
+  struct Open {
+    std::pair<size_t, size_t> name{SIZE_MAX, 0};
+    size_t index = 0;
+  } with_kernels, plain;
+  for (size_t rank = 0; rank < order.size(); ++rank) {
     const HostId host = hosts[order[rank]];
-    if (!may_share(experiment.host.of(host))) {
+    const HostSettings& settings = experiment.host.of(host);
+    if (!may_share(settings)) {
       packs.push_back({order[rank]});
       continue;
     }
-    const size_t number = pack_number(experiment, topology, host, rank, hosts.size(), threads);
-    if (std::exchange(last_number, number) != number ||
-        host - hosts[packs[open].front()] >= contract::plot::kCount) {
-      open = packs.size();
+    Open& open = settings.kernel ? with_kernels : plain;
+    const std::pair<size_t, size_t> name(pack_number(experiment, topology, host, rank, hosts.size(), threads),
+                                         settings.kernel ? host / contract::kKeyedHostsMax : 0);
+    if (std::exchange(open.name, name) != name ||
+        host - hosts[packs[open.index].front()] >= contract::plot::kCount) {
+      open.index = packs.size();
       packs.emplace_back();
     }
-    packs[open].push_back(order[rank]);
+    packs[open.index].push_back(order[rank]);
   }
   return packs;
 }

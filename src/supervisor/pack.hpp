@@ -16,6 +16,7 @@
 
 namespace slowlight {
 struct Experiment;
+struct HostSettings;
 class Topology;
 }  // namespace slowlight
 
@@ -29,8 +30,8 @@ struct alignas(64) Pack {
   // Makes these its hosts, in the order in which its process has them.
   void assign(std::vector<Host*> members);
 
-  // Has its process run the hosts that are due.
-  void ring() const;
+  // Has its process run the hosts that are due, whose contract::doorbell_bit() these are.
+  void ring(uint32_t due) const;
 
   std::atomic<int> core = kAnyCore;  // to which the processes are pinned
   std::atomic<uint32_t> size = 0;
@@ -43,6 +44,9 @@ struct alignas(64) Pack {
   std::chrono::steady_clock::duration waited{};  // by threads, for the mutex
   double cpu_s = 0;                              // at the watchdog's last look
 };
+
+// Whether a protection key keeps it from its neighbours: see runtime/link/keys.hpp.
+bool needs_key(const HostSettings& host);
 
 // A change of process costs some 30 us with cold caches, as much as three activations. So where threads have
 // hosts to spare, the engine's groups have this many, twice the usual, and hold a large pack whole.

@@ -103,8 +103,11 @@ void switch_to(ProcessId next);
 // Gives the turn away and ends this process, which must not be the host's last.
 [[noreturn]] void exit_to(ProcessId next);
 
-// ---- Memory. Always map at addresses of your own choosing, within own_addresses. Private anonymous memory
-// comes from real_syscall (mmap, munmap, mprotect, mremap, madvise). These return as system calls do.
+// ---- Memory. Always map at addresses of your own choosing, within own_addresses. What these have mapped
+// is changed by real_syscall (munmap, mprotect, mremap, madvise). They return as system calls do.
+
+// Private and fixed.
+long map_zeros(uint64_t address, uint64_t bytes, int protection, int flags = 0);
 
 // A memcpy into the transmit pool. Where the worker has more hosts than its caches hold, the bytes will next
 // be read from memory anyway, so they go straight there, without first fetching the lines that they replace.

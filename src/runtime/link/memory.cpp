@@ -5,6 +5,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "runtime/link/keys.hpp"
 #include "runtime/link/self.hpp"
 
 namespace slowlight::runtime::link {
@@ -39,9 +40,14 @@ int descriptor_of(std::string_view name) {
   return open_files.fds[index] = static_cast<int>(fd);
 }
 
+long map(uint64_t address, uint64_t bytes, int protection, int flags, int fd, uint64_t offset) {
+  const long result = real_syscall(SYS_mmap, address, bytes, protection, flags, fd, offset);
+  return result < 0 ? result : keys::claim(address, bytes, protection);
+}
+
 long map_file(const char* name, uint64_t address, uint64_t bytes, int protection, uint64_t offset) {
   const int fd = descriptor_of(name);
-  return fd < 0 ? fd : real_syscall(SYS_mmap, address, bytes, protection, kPrivate, fd, offset);
+  return fd < 0 ? fd : map(address, bytes, protection, kPrivate, fd, offset);
 }
 
 long read_fully(int fd, void* to, uint64_t bytes, uint64_t offset) {
@@ -68,8 +74,7 @@ bool receive(int plan_fd, void* to, uint64_t bytes) {
 bool carry_out(const RestoreStep& step, int plan_fd) {
   switch (step.kind) {
     case RestoreStep::Kind::kMapZeros:
-      return real_syscall(SYS_mmap, step.address, step.bytes, step.protection, kPrivate | MAP_ANONYMOUS,
-                          -1) >= 0;
+      return map_zeros(step.address, step.bytes, step.protection) >= 0;
     case RestoreStep::Kind::kMapBlock:
       return map_block(step.address, step.bytes, step.protection, reinterpret_cast<void*>(step.offset)) >= 0;
     case RestoreStep::Kind::kMapFile:
@@ -108,7 +113,11 @@ bool carry_out(const RestoreStep& step, int plan_fd) {
   memcpy(out, in, bytes);
 }
 
-// Moving no bytes of a shared mapping makes a second one, so no descriptor need be kept.
+long map_zeros(uint64_t address, uint64_t bytes, int protection, int flags) {
+  return map(address, bytes, protection, kPrivate | MAP_ANONYMOUS | flags, -1, 0);
+}
+
+// Moving no bytes of a shared mapping makes a second one, so no descriptor need be kept. It has the same key.
 long map_block(uint64_t address, uint64_t bytes, int protection, const void* in_block) {
   const long result = real_syscall(SYS_mremap, in_block, 0, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, address);
   const long error = result < 0 ? result : real_syscall(SYS_mprotect, address, bytes, protection);
@@ -130,15 +139,16 @@ void protect(uint64_t address, uint64_t bytes, int protection) {
 }
 
 Port& attach_host(const protocol::Spawn::Member& member, int blocks_fd) {
-  const auto map = [](Region place, int flags, int fd, uint64_t offset) {
-    if (real_syscall(SYS_mmap, place.offset, place.bytes, PROT_READ | PROT_WRITE, flags, fd, offset) < 0)
+  keys::select(member.host);
+  const auto attach = [](Region place, int flags, int fd, uint64_t offset) {
+    if (map(place.offset, place.bytes, PROT_READ | PROT_WRITE, flags, fd, offset) < 0)
       exit_process(protocol::kCannotStart);
   };
   constexpr int kShared = MAP_SHARED | MAP_FIXED | MAP_NORESERVE;
   const uint64_t address = plot::block_address(member.host);
   for (const auto& [region, place] : member.block.parts())
-    map({address + region.offset, region.bytes}, kShared, blocks_fd, place);
-  map(plot::runtime_stack(member.host), kPrivate | MAP_ANONYMOUS, -1, 0);
+    attach({address + region.offset, region.bytes}, kShared, blocks_fd, place);
+  attach(plot::runtime_stack(member.host), kPrivate | MAP_ANONYMOUS, -1, 0);
   return *reinterpret_cast<Port*>(address);
 }
 
@@ -160,6 +170,7 @@ void carry_out_plan(int plan_fd) {
     RestoreStep step{};
     if (!receive(plan_fd, &step, sizeof step)) exit_process(protocol::kCannotStart);
     if (step.kind == RestoreStep::Kind::kEnd) break;
+    keys::select(plot::owner_of(step.address));
     if (!carry_out(step, plan_fd)) exit_process(protocol::kCannotStart);
   }
 }

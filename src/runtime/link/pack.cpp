@@ -11,6 +11,7 @@
 
 #include "runtime/cpu/plain_state.hpp"
 #include "runtime/kernel.hpp"
+#include "runtime/link/keys.hpp"
 #include "runtime/link/self.hpp"
 #include "runtime/link/window.hpp"
 
@@ -60,6 +61,7 @@ void select(Member& member) {
   pack.running = &member;
   own_addresses = pack.count == 1 ? kGuestAddresses : plot::of(member.id);
   window::open(member.id, member.has_kernel);
+  keys::select(member.id);
 }
 
 [[gnu::always_inline]] inline void switch_to_pack(void** saved) {
@@ -141,49 +143,56 @@ bool is_due(const Port& port) { return __atomic_load_n(&port.state, __ATOMIC_ACQ
 // Enough for their misses to overlap, and few enough that the last one's lines are still there at its turn.
 constexpr size_t kPrefetchedHosts = 4;
 
-std::span<Member> group_at(size_t first) {
-  const std::span<Member> rest = members().subspan(std::min<size_t>(first, pack.count));
+using Called = std::span<Member* const>;
+
+Called group_at(Called called, size_t first) {
+  const Called rest = called.subspan(std::min(first, called.size()));
   return rest.first(std::min(rest.size(), kPrefetchedHosts));
 }
 
-[[gnu::always_inline]] inline void prefetch_lists(size_t first) {
-  for (const Member& member : group_at(first)) {
-    prefetch_line_to_write(&member.port->state);
-    member.port->footprint.prefetch();
+[[gnu::always_inline]] inline void prefetch_lists(Called called, size_t first) {
+  for (const Member* member : group_at(called, first)) {
+    prefetch_line_to_write(&member->port->state);
+    member->port->footprint.prefetch();
   }
 }
 
-[[gnu::always_inline]] inline void prefetch_due_hosts(size_t first) {
-  prefetch_lists(first + kPrefetchedHosts);
-  for (const Member& member : group_at(first)) {
-    if (is_due(*member.port)) member.port->footprint.prefetch_pages();
+[[gnu::always_inline]] inline void prefetch_due_hosts(Called called, size_t first) {
+  prefetch_lists(called, first + kPrefetchedHosts);
+  for (const Member* member : group_at(called, first)) {
+    if (is_due(*member->port)) member->port->footprint.prefetch_pages();
   }
 }
 
-// False if the members have changed.
-[[gnu::always_inline]] inline bool run_due_hosts() {
-  prefetch_lists(0);
-  for (size_t index = 0; index < pack.count; ++index) {
-    if (index % kPrefetchedHosts == 0) prefetch_due_hosts(index);
-    Member& member = pack.members[index];
+// A look at any other host's port would cost a walk of the page tables.
+[[gnu::always_inline]] inline void run_due_hosts(uint32_t rung) {
+  Member* room[kPackHostsMax];
+  size_t count = 0;
+  for (Member& member : members()) {
+    room[count] = &member;
+    count += (rung & doorbell_bit(member.id)) != 0;
+  }
+  const Called called(room, count);
+  prefetch_lists(called, 0);
+  for (size_t index = 0; index < count; ++index) {
+    if (index % kPrefetchedHosts == 0) prefetch_due_hosts(called, index);
+    Member& member = *called[index];
     Port& port = *member.port;
     if (!is_due(port)) continue;
     port.state = Port::kRunning;
     select(member);
-    if (port.command == Command::kSplit) {
-      split();
-      return false;
-    }
+    if (port.command == Command::kSplit) return split();
     if (port.command == Command::kCopyMemory) {
       route_copy_request();
       continue;
     }
     port.footprint.prefetch_lines();
+    keys::enter_host();
     port.parked_stack ? slowlight_switch_stack(&pack.stack_pointer, port.parked_stack)
                       : slowlight_start_on_stack(&pack.stack_pointer, own_stack_top(), start_host);
     run_until_pause();
+    keys::leave_host();
   }
-  return true;
 }
 
 }  // namespace
@@ -203,9 +212,8 @@ void* lookup() {
 }
 
 void clear_lookup() {
-  const long result = real_syscall(SYS_mmap, lookup(), kLookupBytes, PROT_READ | PROT_WRITE,
-                                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE, -1, 0);
-  if (result < 0) exit_process(protocol::kCannotStart);
+  if (map_zeros(reinterpret_cast<uint64_t>(lookup()), kLookupBytes, PROT_READ | PROT_WRITE) < 0)
+    exit_process(protocol::kCannotStart);
   translation::state().directory = static_cast<const translation::Directory*>(lookup());
   translation::state().after_call = translation::kLookUpRcx;
   pack.running->generation = translation::cache_header().generation;
@@ -219,6 +227,7 @@ void take_own_process() {
 }
 
 [[gnu::hot]] void serve_pack(const protocol::Spawn& spawn, std::span<const int> fds) {
+  if (spawn.uses_keys) keys::turn_on();
   for (const protocol::Spawn::Member& member : std::span(spawn.members).first(spawn.count)) {
     Port& port = attach_host(member, fds[0]);
     pack.members[pack.count++] = {&port, member.host, port.config.kernel != nullptr};
@@ -237,11 +246,13 @@ void take_own_process() {
     pack.next = kNoProcess;
     run_until_pause();
   }
-  // A ring is for all the hosts that are due. One that is late may find that they have run already.
   for (;;) {
     uint32_t* doorbell = &pack.members[0].port->doorbell;
-    const uint32_t rings = __atomic_load_n(doorbell, __ATOMIC_ACQUIRE);
-    if (run_due_hosts()) real_syscall(SYS_futex, doorbell, FUTEX_WAIT, rings, nullptr);
+    if (const uint32_t rung = __atomic_exchange_n(doorbell, 0, __ATOMIC_ACQUIRE)) {
+      run_due_hosts(rung);
+    } else {
+      real_syscall(SYS_futex, doorbell, FUTEX_WAIT, 0, nullptr);
+    }
   }
 }
 

@@ -12,6 +12,7 @@
 #include <cstring>
 
 #include "contract/registers.hpp"
+#include "runtime/link/keys.hpp"
 #include "runtime/link/self.hpp"
 #include "runtime/link/window.hpp"
 
@@ -81,6 +82,7 @@ void map_code_as_huge_page() {
 void handle_signal(int signal, siginfo_t* info, void* context) {
   // Linux leaves the guest's alignment check on. Other flags must stay, as it does not restore them all.
   __builtin_ia32_writeeflags_u64(__builtin_ia32_readeflags_u64() & ~kAlignmentCheckFlag);
+  keys::regain();
   on_trap(signal, *info, *static_cast<ucontext_t*>(context));
 }
 
@@ -131,6 +133,7 @@ void set_up() {
   must(real_syscall(SYS_mmap, translation::kCacheAddress, translation::kCacheBytes, PROT_READ | PROT_EXEC,
                     MAP_SHARED | MAP_FIXED, attached.fds[2], 0));
   must(window::map_probes());
+  if (setup.has_keys) must(keys::allocate());
   if (attached.count > 3) must(real_syscall(SYS_landlock_restrict_self, attached.fds[3], 0));
   for (unsigned i = 1; i < attached.count; ++i) real_syscall(SYS_close, attached.fds[i]);
   for (uint32_t received = 0; received < setup.threads;) {

@@ -13,11 +13,12 @@ namespace {
 // For one real process. The rest of kProcessMappingsMax is the runtime's.
 constexpr size_t kMappingsMax = 60000;
 constexpr size_t kRealMappingsMax = 62000;
-static_assert(kRealMappingsMax < kProcessMappingsMax);
+static_assert(kRealMappingsMax + KernelConfig::kMappingsMax < kProcessMappingsMax);
 
 // While a host shares its process.
 constexpr size_t kSharingMappingsMax = 480;
 static_assert(kPackHostsMax * (kSharingMappingsMax + 32) < kProcessMappingsMax);
+static_assert(kKeyedHostsMax * (kSharingMappingsMax + 32 + KernelConfig::kMappingsMax) < kProcessMappingsMax);
 
 void leave_if_outside(uint64_t begin, uint64_t end) {
   if (begin < layout::bottom() || end > layout::top()) link::take_own_process();

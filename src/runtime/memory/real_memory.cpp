@@ -29,8 +29,7 @@ int real_protection(int protection) {
 }
 
 void map_zeros(uint64_t begin, uint64_t end, int protection, int flags = 0) {
-  require(real_syscall(SYS_mmap, begin, end - begin, protection,
-                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE | flags, -1, 0));
+  require(link::map_zeros(begin, end - begin, protection, flags));
 }
 
 // Watching it for writes cuts it into any number of real mappings.

@@ -141,7 +141,9 @@ void on_trap(int signal, siginfo_t& info, ucontext_t& context) {
     return;
   }
   if (is_machines_fault(signal, info)) link::exhausted("read a file in the worker's state folder", EIO);
-  if (is_in_kernel() && signal == SIGSEGV && current.host->stack->mend_fault_in_kernel(info.si_addr)) return;
+  if (signal == SIGSEGV && current.host && current.host->stack &&
+      current.host->stack->mend_fault(info.si_addr))
+    return;
   if (is_in_kernel() && !is_in_runtime) return on_kernel_fault(signal, info, registers);
   if (current.host && signal != SIGSYS) ++current.host->port->traps;
   if (current.space && Executor::absorb_signal(signal, info, registers)) return;

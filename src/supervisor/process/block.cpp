@@ -78,7 +78,8 @@ class LaunchWriter {
   Bytes bytes_;
 };
 
-const contract::KernelConfig* put_kernel(LaunchWriter& writer, const LinuxSettings& settings, bool crashes) {
+const contract::KernelConfig* put_kernel(LaunchWriter& writer, const LinuxSettings& settings, bool crashes,
+                                         bool is_debugged) {
   using contract::KernelConfig;
   auto parameters = settings.recipe.parameters;
   std::vector<KernelConfig::Module> modules;
@@ -113,7 +114,8 @@ const contract::KernelConfig* put_kernel(LaunchWriter& writer, const LinuxSettin
                             settings.interrupt_delay,
                             settings.segmentation_offload,
                             settings.receive_offload,
-                            !crashes && may_use("slices")};
+                            !crashes && may_use("slices"),
+                            !crashes && !is_debugged && may_use("packing")};
   return writer.put<KernelConfig>({&config, 1});
 }
 
@@ -220,7 +222,7 @@ void Block::configure(contract::HostConfig config, std::span<const Launch> progr
   }
   config.program_count = configs.size();
   config.programs = writer.put<contract::ProgramConfig>(configs);
-  if (kernel) config.kernel = put_kernel(writer, *kernel, !outages.crashes.empty());
+  if (kernel) config.kernel = put_kernel(writer, *kernel, !outages.crashes.empty(), config.debugged);
   if (!outages.pauses.empty() || !outages.crashes.empty()) {
     for (std::span<const Period>* periods : {&outages.pauses, &outages.crashes})
       *periods = {writer.put<Period>(*periods), periods->size()};

@@ -2,6 +2,7 @@
 
 #include <cpuid.h>
 #include <sys/auxv.h>
+#include <sys/mman.h>
 #include <sys/statvfs.h>
 #include <sys/sysinfo.h>
 
@@ -172,6 +173,14 @@ bool gives_huge_pages_unasked() {
     return false;
   });
   return gives;
+}
+
+bool has_protection_keys() {
+  static const bool has = [] {
+    const int key = pkey_alloc(0, PKEY_DISABLE_ACCESS);
+    return key > 0 && pkey_mprotect(nullptr, 0, PROT_NONE, key) == 0 && pkey_free(key) == 0;
+  }();
+  return has && may_use("keys");
 }
 
 bool may_use(std::string_view feature) {

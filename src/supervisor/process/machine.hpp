@@ -39,8 +39,11 @@ uint64_t anonymous_bytes_of(int pid);
 // Whether the system is set to give transparent huge pages to memory that has not asked for them.
 bool gives_huge_pages_unasked();
 
+// Whether the CPU and the system have them.
+bool has_protection_keys();
+
 // False if a test has named the feature in SLOWLIGHT_TEST_WITHOUT, to try the path that other machines or
-// programs take: dispatch, landlock, pagemap_scan, streaming, wide_registers, skipping or list_files.
+// programs take: dispatch, keys, landlock, pagemap_scan, streaming, wide_registers, skipping or list_files.
 bool may_use(std::string_view feature);
 
 // Throws Error: "cannot ACTION: REASON", with the limits that may be behind this errno.

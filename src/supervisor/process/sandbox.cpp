@@ -32,8 +32,8 @@ contract::protocol::Filter make_fence() {
   // The kernel skips the filter for a call that is allowed whatever its arguments, as those of a hand-off
   // are.
   for (int call : {SYS_read, SYS_write, SYS_pread64, SYS_close, SYS_futex, SYS_mmap, SYS_munmap, SYS_mprotect,
-                   SYS_mremap, SYS_mincore, SYS_sysinfo, SYS_rt_sigreturn, SYS_rt_sigprocmask,
-                   SYS_sigaltstack, SYS_restart_syscall, SYS_getppid, SYS_exit_group}) {
+                   SYS_pkey_mprotect, SYS_mremap, SYS_mincore, SYS_sysinfo, SYS_rt_sigreturn,
+                   SYS_rt_sigprocmask, SYS_sigaltstack, SYS_restart_syscall, SYS_getppid, SYS_exit_group}) {
     allow(call);
   }
   allow(SYS_madvise, {{2, SCMP_CMP_LT, MADV_HWPOISON}});

@@ -91,6 +91,7 @@ ZygoteKit::ZygoteKit(const Path& blob_folder, CommonMemory common, uint32_t thre
             hosts >= kStreamingHostsMin && may_use("streaming"),
             gives_huge_pages_unasked(),
             may_use("dispatch"),
+            has_protection_keys(),
             make_fence()} {}
 
 Zygote::Zygote(const ZygoteKit& kit, pid_t group) {

@@ -10,7 +10,7 @@ from linux_hosts import congestion, linux, on_linux, python, write_module
 from stock import run_everywhere
 
 FIRST, LAST = map(int, os.environ.get("SEEDS", "1-3").split("-"))
-GENERAL = {**os.environ, "SLOWLIGHT_TEST_WITHOUT": "dozing slices"}
+GENERAL = {**os.environ, "SLOWLIGHT_TEST_WITHOUT": "dozing slices keys packing"}
 SWITCHES = [{"port_buffer": "200kB", "ecn": {"min": "50kB"}},
             {"shared_buffer": {"size": "1600kB"}, "pfc": {}},
             {"port_buffer": "100kB", "trim": {}}]

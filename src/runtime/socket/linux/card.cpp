@@ -263,6 +263,7 @@ void Card::before_run() {
 void Card::after_run() {
   library_kernel& kernel = library_.kernel();
   fates.settle(kernel.judged);
+  noted.trim(library_.boot_pages);
   Port& port = link::port();
   if (now() >= port.terminate) return;
   port.dropped_unsent = dropped_before_ + kernel.dropped_unsent;

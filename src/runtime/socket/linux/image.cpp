@@ -35,7 +35,7 @@ FileReply find_pinned(const char* path) {
   return reply;
 }
 
-library_kernel& load_kernel(const char* path) {
+library_kernel& load_kernel(const char* path, uint64_t& shared_bytes) {
   struct {
     Elf64_Ehdr elf;
     Elf64_Phdr text, data, dynamic;  // as the port's linker script lists them
@@ -58,6 +58,7 @@ library_kernel& load_kernel(const char* path) {
     const uint64_t value = address + entry.r_addend;
     if (ELF64_R_TYPE(entry.r_info) == R_X86_64_RELATIVE) __builtin_memcpy(base + entry.r_offset, &value, 8);
   }
+  shared_bytes = own;
   library_kernel& kernel = *reinterpret_cast<library_kernel* (*)()>(base + head.elf.e_entry)();
   if (kernel.version != LIBRARY_VERSION)
     fail_host("its kernel was built for another version of Slowlight. Start a new run from the sources");

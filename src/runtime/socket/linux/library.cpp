@@ -1,9 +1,6 @@
 #include "runtime/socket/linux/library.hpp"
 
-#include <sys/mman.h>
-
 #include <algorithm>
-#include <functional>
 
 #include "runtime/debug/report.hpp"
 #include "runtime/link/link.hpp"
@@ -71,26 +68,6 @@ void send_to_owner(void* descriptor, int band) {
   if (file) band == POLL_PRI ? signal_urgent_data(*file) : signal_owner(*file, band);
 }
 
-void discard(void* pages, unsigned long bytes) {
-  const auto begin = reinterpret_cast<uint64_t>(pages);
-  if (page_ceil(begin) < page_floor(begin + bytes))
-    link::real_syscall(SYS_madvise, page_ceil(begin), page_floor(begin + bytes) - page_ceil(begin),
-                       MADV_REMOVE);
-}
-
-// Booting clears stacks and tables, much of which is never used. Reading any other page would give it memory.
-void discard_zero_pages() {
-  constexpr uint64_t kBootPages = 4096;
-  uint8_t is_resident[kBootPages] = {};
-  uint8_t* memory = link::port().at(block::kKernel.offset);
-  link::real_syscall(SYS_mincore, memory, kBootPages * kPageBytes, is_resident);
-  for (uint64_t page = 0; page < kBootPages; ++page) {
-    const std::span words(reinterpret_cast<uint64_t*>(memory + page * kPageBytes), kPageBytes / 8);
-    if (is_resident[page] & 1 && std::ranges::all_of(words, std::logical_not{}))
-      discard(words.data(), kPageBytes);
-  }
-}
-
 void place_section(const char* module, const char* section, unsigned long address) {
   if (this_host().debugged)
     debug::report_of_kernel(DebugEvent::Kind::kKernelSection, 0, address,
@@ -100,7 +77,7 @@ void place_section(const char* module, const char* section, unsigned long addres
 }  // namespace
 
 Library::Library(const KernelConfig& config, Card& card)
-    : kernel_(load_kernel(config.image)),
+    : kernel_(load_kernel(config.image, shared_bytes_)),
       card_(card),
       host_{.reach = reach,
             .finish = finish,
@@ -119,7 +96,7 @@ Library::Library(const KernelConfig& config, Card& card)
                   const nic::PacketTotals sent = this_host().devices[0].nic.sent(index);
                   *totals = {sent.packets, sent.bytes};
                 },
-            .discard = discard,
+            .discard = [](void* pages, unsigned long bytes) { library().boot_pages.discard(pages, bytes); },
             .copy_noted =
                 [](void* to, const void* from, unsigned long bytes) {
                   library().card_.noted.copy(static_cast<uint8_t*>(to), static_cast<const uint8_t*>(from),
@@ -170,8 +147,8 @@ void Library::skip_to_deadline() {
 void Library::finish_booting() {
   while (kernel_.deadline < static_cast<uint64_t>(to_ns(since_boot()))) skip_to_deadline();
   booting_ = false;
-  discard_zero_pages();
   run();
+  if (link::port().config.kernel->packs_boot_pages) boot_pages.pack(shared_bytes_);
 }
 
 [[gnu::noinline]] void Library::take_count() {

@@ -11,6 +11,7 @@
 #include "contract/kernel_config.hpp"
 #include "runtime/fd/file.hpp"
 #include "runtime/kernel.hpp"
+#include "runtime/socket/linux/boot_pages.hpp"
 
 namespace slowlight::runtime {
 
@@ -87,6 +88,8 @@ class Library {
   [[noreturn]] void fail(std::string_view what, std::string_view detail, std::string_view backtrace);
   void print(std::string_view text);
 
+  BootPages boot_pages;
+
  private:
   struct Inside {
     explicit Inside(Library& library) : library(library) {
@@ -106,6 +109,7 @@ class Library {
   void on_timer(VirtualTime) { run(); }
   void skip_to_deadline();
 
+  uint64_t shared_bytes_ = 0;
   library_kernel& kernel_;
   Card& card_;
   bool booting_ = true;
@@ -118,8 +122,8 @@ class Library {
 // Of the running host, whose stack must be Linux's.
 Library& library();
 
-// Maps the kernel's file and its memory, and relocates it.
-library_kernel& load_kernel(const char* path);
+// Maps the kernel's file and its memory, and relocates it. Tells how much is mapped from the file.
+library_kernel& load_kernel(const char* path, uint64_t& shared_bytes);
 
 // Of a file that was pinned at launch.
 FileReply find_pinned(const char* path);

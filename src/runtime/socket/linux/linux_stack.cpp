@@ -178,6 +178,13 @@ void LinuxStack::wipe() {
   start_linux_stack(nic, *link::port().config.kernel);
 }
 
+bool LinuxStack::mend_fault(const void* address) {
+  if (library.boot_pages.bring_back(address)) return true;
+  if (!current.host->in_kernel || !card.noted.reveal(address)) return false;
+  library.boot_pages.bring_all_back();  // since they now have a second address
+  return true;
+}
+
 void LinuxStack::fail_in_kernel(std::string_view what, const greg_t* registers) {
   library.fail(what, "",
                library.kernel().backtrace(registers[REG_RIP], registers[REG_RSP], registers[REG_RBP]));

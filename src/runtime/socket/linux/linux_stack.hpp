@@ -21,7 +21,7 @@ struct LinuxStack final : NetworkStack {
   void list_files(std::string_view path, Vector<char>& names, Vector<Listed>& entries) override;
   void wipe() override;
   void interrupt(void* call) override { library.interrupt(*static_cast<library_call*>(call)); }
-  bool mend_fault_in_kernel(const void* address) override { return card.noted.reveal(address); }
+  bool mend_fault(const void* address) override;
   void fail_in_kernel(std::string_view what, const greg_t* registers) override;
 
   Library library;

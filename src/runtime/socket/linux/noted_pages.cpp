@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "runtime/link/link.hpp"
@@ -20,7 +21,7 @@ NotedPages::NotedPages(TransmitPool& pool, library_kernel& kernel)
 NotedPages::Page* NotedPages::page_at(uint64_t offset) const {
   const uint64_t index = offset / LIBRARY_NOTED_BYTES_MIN;
   if (index >= blocks_.size() || !blocks_[index]) return nullptr;
-  return &(*blocks_[index])[offset % LIBRARY_NOTED_BYTES_MIN / kPageBytes];
+  return &blocks_[index]->pages[offset % LIBRARY_NOTED_BYTES_MIN / kPageBytes];
 }
 
 NotedPages::Part NotedPages::first_noted_part(uint64_t offset, uint64_t bytes) const {
@@ -79,6 +80,7 @@ void NotedPages::note(uint64_t offset, uint32_t bytes, Run::Kind kind, uint32_t 
   const uint64_t index = offset / LIBRARY_NOTED_BYTES_MIN;
   while (blocks_.size() <= index) blocks_.push_back(nullptr);
   if (!blocks_[index]) blocks_[index] = arena().create<Block>();
+  blocks_[index]->quiet_trims = 0;
   Page& page = *page_at(offset);
   const uint32_t begin = offset % kPageBytes, end = begin + bytes;
   Run row[kRunsMax + 2];
@@ -114,6 +116,28 @@ void NotedPages::store_all() {
     for (uint64_t at = 0; at < LIBRARY_NOTED_BYTES_MIN; at += kPageBytes)
       store(index * LIBRARY_NOTED_BYTES_MIN + at);
     arena().destroy(std::exchange(blocks_[index], nullptr));
+  }
+}
+
+// Most blocks are freed within one period, and their memory is soon needed for arrivals.
+void NotedPages::trim_now(BootPages& memory) {
+  constexpr Duration kPeriod = 250us;
+  next_trim_ = kernel_.now + to_ns(kPeriod);
+  const auto stores_some = [](const Page& page) {
+    const Run* run = page.data();
+    while (run->kind != Run::kStored && run->end != kPageBytes) ++run;
+    return run->kind == Run::kStored;
+  };
+  for (uint64_t index = 0; index < blocks_.size(); ++index) {
+    Block* block = blocks_[index];
+    if (!block || block->quiet_trims == 2 || ++block->quiet_trims != 2) continue;
+    const Page *const begin = block->pages.begin(), *const end = block->pages.end();
+    for (const Page *first = begin, *last = begin; first != end;
+         first = std::find_if_not(last, end, stores_some)) {
+      last = std::find_if(first, end, stores_some);
+      memory.discard(memory_ + index * LIBRARY_NOTED_BYTES_MIN + (first - begin) * kPageBytes,
+                     (last - first) * kPageBytes);
+    }
   }
 }
 

@@ -29,6 +29,11 @@ class NotedPages {
   // After a fault. False if that is none of its business.
   bool reveal(const void* address);
 
+  // After each run of the kernel. A page that is noted may have memory from its last use, which goes back.
+  void trim(BootPages& memory) {
+    if (kernel_.now >= next_trim_) trim_now(memory);
+  }
+
   RepeatedRun repeated;
 
  private:
@@ -47,7 +52,11 @@ class NotedPages {
 
   static constexpr size_t kRunsMax = 8;
   using Page = std::array<Run, kRunsMax>;
-  using Block = std::array<Page, LIBRARY_NOTED_BYTES_MIN / kPageBytes>;
+
+  struct Block {
+    uint8_t quiet_trims = 0;  // since its last note
+    std::array<Page, LIBRARY_NOTED_BYTES_MIN / kPageBytes> pages;
+  };
 
   // The kernel's descriptions of its pages lie beyond, and the runtime's stack beyond their second address.
   static constexpr uint64_t kBytes = LIBRARY_BYTES - (16 << 20);
@@ -62,9 +71,11 @@ class NotedPages {
   void note(uint64_t offset, uint32_t bytes, Run::Kind kind, uint32_t value);
   void store(uint64_t page_offset);
   void store_all();
+  void trim_now(BootPages& memory);
 
   uint8_t* const memory_;
   library_kernel& kernel_;
+  uint64_t next_trim_ = 0;
   Vector<Block*> blocks_;  // null where all is stored
 };
 
