@@ -45,7 +45,7 @@ class GroupRun {
     const auto prefetch_rest = [&](size_t i) {
       if (i < slots.size()) elements[i]->prefetch(thread_.agenda.arrivals(slots[i]).size());
     };
-    const bool has_census = partition_.network.layout.has_promises();
+    const bool has_census = partition_.census_taker != nullptr;
     prefetch_first(0);
     prefetch_first(1);
     prefetch_rest(0);
@@ -281,8 +281,13 @@ void export_from(Bundles& bundles, Partition& partition, ThreadState& thread) {
   for (Bundle*& bundle : bundles) {
     if (bundle->group != partition.grouping->remote_group()) continue;
     for (Packet& packet : bundle->packets()) {
+      Parcel& parcel = parcel_for(thread, partition.options.owners[packet.to.element()]);
+      if (!Bodies::is_pooled(packet) && !packet.has(Packet::kExtended)) [[likely]] {
+        parcel.packets.push_back(packet);
+        continue;
+      }
       bodies.make_foreign(thread.number, packet);
-      bodies.pack(packet, parcel_for(thread, partition.options.owners[packet.to.element()]));
+      bodies.pack(packet, parcel);
       bodies.forget(packet, thread.workspace);
     }
     thread.workspace.outbox.recycle(std::exchange(bundle, nullptr));

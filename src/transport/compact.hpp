@@ -22,6 +22,7 @@ ByteView bytes_of(const T& value) {
 
 // Small on either side of zero.
 inline uint64_t fold(uint64_t change) { return change << 1 ^ -(change >> 63); }
+inline uint64_t unfold(uint64_t folded) { return folded >> 1 ^ -(folded & 1); }
 
 // The numbers of base/varint.hpp, up to eight bytes at once and without a branch.
 namespace word_numbers {
@@ -56,6 +57,12 @@ class FieldWriter {
     std::memcpy(end_, bytes.data(), bytes.size());
     end_ += bytes.size();
     return *this;
+  }
+
+  // Its lowest `bytes`.
+  void word(uint64_t word, size_t bytes) {
+    std::memcpy(end_, &word, sizeof word);
+    end_ += bytes;
   }
 
   [[gnu::always_inline]] void number(uint64_t value) {
@@ -124,6 +131,19 @@ class CompactReader {
     return value;
   }
 
+  // Takes up to eight bytes. They are the low ones of the result, and the others mean nothing.
+  [[gnu::always_inline]] uint64_t word(size_t bytes) {
+    uint64_t word = 0;
+    if (rest_.size() >= sizeof word) [[likely]] {
+      std::memcpy(&word, rest_.data(), sizeof word);
+      rest_.remove_prefix(bytes);
+      return word;
+    }
+    for (unsigned shift = 0; const char byte : take(bytes))
+      word |= uint64_t{static_cast<uint8_t>(byte)} << std::exchange(shift, shift + 8);
+    return word;
+  }
+
   // Takes this byte if it is the next.
   bool skip(uint8_t byte) {
     const bool next = rest_.starts_with(static_cast<char>(byte));
@@ -149,10 +169,7 @@ class CompactReader {
     return value;
   }
 
-  [[gnu::always_inline]] uint64_t change(uint64_t previous) {
-    const uint64_t folded = number();
-    return previous + (folded >> 1 ^ -(folded & 1));
-  }
+  [[gnu::always_inline]] uint64_t change(uint64_t previous) { return previous + unfold(number()); }
 
   ByteView bytes() { return take(number()); }
 

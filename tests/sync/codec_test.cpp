@@ -63,6 +63,38 @@ TEST(PacketCodec, packets_of_running_flows_take_a_fifth_of_their_size) {
   EXPECT_LE(round_trip(parcel), 8 * parcel.packets.size());
 }
 
+TEST(PacketCodec, a_paced_flow_takes_two_bytes_a_packet) {
+  Parcel parcel;
+  for (uint32_t i = 0; i < 10'000; ++i)
+    parcel.packets.push_back(
+        {.time = time_from_ns(i * 84), .sequence = 8 * i, .flags = Packet::kBrief, .brief = 4 * i});
+  EXPECT_LE(round_trip(parcel), 2.1 * parcel.packets.size());
+}
+
+TEST(PacketCodec, steps_of_every_width_and_sign_come_back) {
+  Random random(3);
+  const auto step = [&] {
+    const uint64_t size = (uint64_t{1} << random.below(random.below(2) == 0 ? 10 : 34)) - random.below(3);
+    return random.below(3) == 0 ? -size : size;
+  };
+  Parcel parcel;
+  std::array<Packet, 3> flows{{{.flow = 1}, {.flow = 2}, {.flow = 3}}};
+  VirtualTime time = kTimeZero + 1000s;
+  for (Duration gap{}; parcel.packets.size() < 100'000;) {
+    Packet& packet = flows[random.below(flows.size())];
+    if (random.below(3) != 0) gap = Duration(step());
+    packet.time = time += gap;
+    packet.sequence += step();
+    packet.brief += random.below(2) * step();
+    packet.tos ^= random.below(8) == 0;
+    packet.bytes ^= random.below(8) == 0;
+    packet.body ^= random.below(8) == 0;
+    if (random.below(8) == 0) packet.to = Inlet::of(ElementId(random.below(1000)), random.below(1000));
+    parcel.packets.push_back(packet);
+  }
+  round_trip(parcel);
+}
+
 // A link between two machines, which checks every body that it carries.
 class BodyCodec : public testing::Test {
  protected:

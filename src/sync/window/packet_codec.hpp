@@ -1,4 +1,4 @@
-// Descriptors between two machines, at about 8 bytes in place of 48. Both ends keep the same small table of
+// Descriptors between two machines, at 5 to 9 bytes in place of 48. Both ends keep the same small table of
 // each flow's last packet, and only what differs from it is sent. It performs no I/O.
 #pragma once
 
@@ -29,9 +29,16 @@ class PacketCodec {
  private:
   struct alignas(64) Entry : Packet {};
 
+  // Of the last packet, of whichever flow.
+  struct Trail {
+    uint64_t time_ps = 0, gap_ps = 0;  // since the one before it
+    uint32_t element = 0;
+    uint16_t slot = 0;
+  };
+
   size_t slots_;
   std::vector<Entry> table_;  // made at first use: most pairs of a large run exchange no packets
-  VirtualTime time_;          // of the last packet
+  Trail trail_;
 };
 
 }  // namespace slowlight::window
