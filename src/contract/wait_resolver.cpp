@@ -57,15 +57,17 @@ int64_t WaitResolver::advance(int64_t now_ns) {
 }
 
 void WaitResolver::arrive(uint32_t node, Moment time) {
-  const waits::Shape shape = shape_of(node);
-  if (shape.terms == 1) return make_ready(node, shape, time);
   Partial* partial = partials_.chain(node);
   while (partial != nullptr && partial->node != node) partial = partial->chained;
-  if (partial == nullptr)
-    partials_.insert(arena_, *(partial = arena_.create<Partial>(Partial{node, 0, time})));
+  if (partial == nullptr) {
+    const waits::Shape shape = shape_of(node);
+    if (shape.terms == 1) return make_ready(node, shape, time);
+    partials_.insert(arena_,
+                     *(partial = arena_.create<Partial>(Partial{node, 0, shape.needed, shape.terms, time})));
+  }
   partial->ready.raise_to(time);
-  if (++partial->arrived == shape.needed) make_ready(node, shape, partial->ready);
-  if (partial->arrived != shape.terms) return;
+  if (++partial->arrived == partial->needed) make_ready(node, shape_of(node), partial->ready);
+  if (partial->arrived != partial->terms) return;
   partials_.remove(*partial);
   arena_.destroy(partial);
 }

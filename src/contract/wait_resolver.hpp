@@ -67,7 +67,7 @@ class WaitResolver {
   };
 
   struct Partial {
-    uint32_t node, arrived;
+    uint32_t node, arrived, needed, terms;
     Moment ready;
     Partial* chained;
 

@@ -32,7 +32,16 @@ struct SlowestNics {
 std::optional<Crossings> walk(const Topology& topology, NicId from, const NextLinks& next_links,
                               const auto& time_on) {
   const Link& first = topology.uplink(from);
-  std::map<NodeId, Crossings> reached{{first.to, {time_on(first), time_on(first)}}};
+  NodeId last_of_stem = first.to;  // most walks never branch
+  Duration stem = time_on(first);
+  while (last_of_stem >= topology.hosts()) {
+    const std::span<const LinkId> ways = next_links(last_of_stem);
+    if (ways.size() != 1) break;
+    stem += time_on(topology.link(ways[0]));
+    last_of_stem = topology.link(ways[0]).to;
+  }
+  if (last_of_stem < topology.hosts()) return Crossings{stem, stem};
+  std::map<NodeId, Crossings> reached{{last_of_stem, {stem, stem}}};
   while (reached.begin()->first >= topology.hosts()) {
     std::map<NodeId, Crossings> next;
     for (const auto& [at, here] : reached) {

@@ -5,8 +5,9 @@ get_target_property(sources rdma SOURCES)
 add_library(rdma_parts OBJECT ${sources})
 unite_by_folder(rdma_parts)
 target_link_libraries(rdma_parts PRIVATE $<TARGET_PROPERTY:rdma,LINK_LIBRARIES>)
-# Tuned for no CPU, GCC clears a packet's structs with `rep stos`, which is slow to start. This adds no instruction set.
-set(options -mtune=skylake -fno-strict-aliasing -fexceptions)
+# Tuned for no CPU, GCC clears a packet's structs with `rep stos`, which is slow to start.
+# The instructions for bits are those that every host's runtime needs too.
+set(options -mtune=skylake -mbmi -mbmi2 -mpopcnt -mmovbe -fno-strict-aliasing -fexceptions)
 target_compile_options(rdma_parts PRIVATE ${options})
 set_source_files_properties(hash.cpp PROPERTIES COMPILE_OPTIONS -mavx2 SKIP_UNITY_BUILD_INCLUSION ON)
 
@@ -21,14 +22,15 @@ foreach(name dcqcn hpcc swift nscc)
     COMPILE_DEFINITIONS "transport=${name}_transport;${direct_calls}"
     INCLUDE_DIRECTORIES ${PROJECT_SOURCE_DIR}/guests/hpcc SKIP_UNITY_BUILD_INCLUSION ON)
 endforeach()
-set_property(SOURCE dcqcn.c APPEND PROPERTY COMPILE_DEFINITIONS DCQCN_SEND_IDLES)
 
 # They are C and the NIC is C++. So the two are optimized together, into one ordinary object.
 set(objects $<TARGET_OBJECTS:rdma_parts>)
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND NOT SLOWLIGHT_SANITIZE)
   target_compile_options(rdma_parts PRIVATE -flto -fno-semantic-interposition)
+  # In several partitions GCC 12 can lose a function that it is to flatten, and crash.
   add_custom_command(OUTPUT fused.o
-    COMMAND ${CMAKE_CXX_COMPILER} -r -nostdlib -g1 -flto=4 -flinker-output=nolto-rel ${objects} -o fused.o
+    COMMAND ${CMAKE_CXX_COMPILER} -r -nostdlib -g1 -flto -flto-partition=one -flinker-output=nolto-rel
+      ${objects} -o fused.o
     DEPENDS ${objects} COMMAND_EXPAND_LISTS VERBATIM)
   set(objects ${CMAKE_CURRENT_BINARY_DIR}/fused.o)
 endif()

@@ -11,7 +11,7 @@ uint32_t size_among(Kind kind) {
 
 }  // namespace
 
-uint64_t length_of(const std::vector<Piece>& pieces) {
+uint64_t length_of(const Pieces& pieces) {
   uint64_t length = 0;
   for (const Piece& piece : pieces) length += piece.bytes;
   return length;
@@ -71,13 +71,19 @@ bool Commands::take_other(const Record& head, ByteView record) {
                  Barrier, StampPacket, SentInside, PostReceive, PostSend>(head.kind);
   if (bytes == 0 || record.size() < bytes || record.size() > bytes + kPiecesMax * sizeof(Piece)) return false;
   if (!carrying_.empty()) return false;
-  Command command{head.time, head.kind, head.nic, Bytes(record)};
+  Command& command = whole_.add();
+  command.time = head.time;
+  command.kind = head.kind;
+  command.nic = head.nic;
+  command.record = {record.data(), record.size()};
   if (head.kind == Kind::kPostSend && command.as<PostSend>().flags & PostSend::kIsCarried) {
     const uint64_t length = length_of(command.pieces_after<PostSend>());
-    if (length > kMessageBytesMax) return false;
+    if (length > kMessageBytesMax) return whole_.drop_last(), false;
     command.content = Content(length);
   }
-  (command.content.missing() != 0 ? carrying_ : whole_).push(std::move(command));
+  if (command.content.missing() == 0) return true;
+  carrying_.push(std::move(command));
+  whole_.drop_last();
   return true;
 }
 

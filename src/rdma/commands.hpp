@@ -7,10 +7,13 @@
 
 #include "contract/rdma.hpp"
 #include "rdma/content.hpp"
+#include "rdma/few.hpp"
 
 namespace slowlight::rdma {
 
 using namespace contract::rdma;
+
+using Pieces = Few<Piece, 1>;
 
 // What a NIC wants some bytes for. The pair may be gone, or reset, by the time that they come.
 struct Purpose {
@@ -24,14 +27,14 @@ struct Command {
   VirtualTime time;  // on the host's clock
   Kind kind{};       // Kind::kFetched stands for a whole answer
   uint8_t nic = 0;
-  Bytes record;
+  Few<char, sizeof(PostSend) + sizeof(Piece)> record;
   Purpose purpose;
   Content content;
 
   template <class T>
   T as() const {
     T fields;
-    std::memcpy(static_cast<void*>(&fields), record.data(), sizeof fields);
+    std::memcpy(static_cast<void*>(&fields), record.begin(), sizeof fields);
     return fields;
   }
 
@@ -44,16 +47,14 @@ struct Command {
   }
 
   template <class T>
-  std::vector<Piece> pieces_after() const {
-    std::vector<Piece> pieces((record.size() - sizeof(T)) / sizeof(Piece));
-    record.copy(reinterpret_cast<char*>(pieces.data()), pieces.size() * sizeof(Piece), sizeof(T));
-    return pieces;
+  Pieces pieces_after() const {
+    return {record.begin() + sizeof(T), (record.size() - sizeof(T)) / sizeof(Piece)};
   }
 
   void serialize(auto& archive) { archive(time, kind, nic, record, as_bytes(purpose), content); }
 };
 
-uint64_t length_of(const std::vector<Piece>& pieces);
+uint64_t length_of(const Pieces& pieces);
 
 class Commands {
  public:
@@ -75,7 +76,8 @@ class Commands {
   void forget_seals() { seals_.clear(); }
 
   VirtualTime next() const { return whole_.empty() ? kNever : whole_.front().time; }
-  Command pop() { return whole_.pop(); }
+  Command& first() { return whole_.front(); }
+  void drop_first() { whole_.drop(); }
   std::span<const Command> waiting() { return {whole_.begin(), whole_.end()}; }
 
   void serialize(auto& archive) { archive(whole_, carrying_, awaited_, last_); }

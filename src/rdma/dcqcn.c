@@ -2,7 +2,7 @@
 //
 // The law is the one that NICs run, in which a CNP only sets a flag for two periodic checks: one moves alpha,
 // and one cuts the rate. Its timers are caught up with when the rate is needed, and when an increase may end
-// a slow flow's wait. Before you change a copy, read the comment on on_send().
+// a slow flow's wait. No hook here is called for each packet: a copy that needs one adds `.send`.
 #include "slowlight_law.h"
 
 struct settings {
@@ -107,18 +107,12 @@ static void set_rate(const struct law_event* e) {
   e->flow->review_at = f->increase_at;
 }
 
-static int64_t next_timer(const struct state* f) {
-  if (f->rate == 0) return NIC_NEVER;
-  return f->decrease_at < f->increase_at ? f->decrease_at : f->increase_at;
-}
-
-static void on_send(const struct law_event* e) {
+// It is called again only after another hook, or once one of these two timers has run out.
+static void refresh(const struct law_event* e) {
+  const struct state* f = e->state;
   set_rate(e);
-  // For speed alone, this skips most calls. Define it in a copy only if nothing but another hook or
-  // next_timer() can change the rate, and no packet need be counted here.
-#ifdef DCQCN_SEND_IDLES
-  e->flow->send_idle_until = next_timer(e->state);
-#endif
+  const int64_t next = f->decrease_at < f->increase_at ? f->decrease_at : f->increase_at;
+  e->flow->send_idle_until = f->rate == 0 ? NIC_NEVER : next;
 }
 
 static const struct law law = {.delivery = LAW_ROCE,
@@ -126,6 +120,6 @@ static const struct law law = {.delivery = LAW_ROCE,
                                .state_bytes = sizeof(struct state),
                                .ack_every = 4,
                                .start = start,
-                               .send = on_send,
                                .cnp = on_cnp,
-                               .review = set_rate};
+                               .review = set_rate,
+                               .refresh = refresh};

@@ -97,9 +97,9 @@ void HostNics::run_apart(VirtualTime from, VirtualTime until) {
   if (index != none) {
     nics_[index].receive(**next[index]++);
   } else if (bus_.commands.next() + delay == time) {
-    Command first = bus_.commands.pop();
-    index = first.nic;
-    nics_[index].obey(time, std::move(first));
+    index = bus_.commands.first().nic;
+    nics_[index].obey(time, bus_.commands.first());
+    bus_.commands.drop_first();
   } else if (next_of_sockets() + delay == time) {
     const Outgoing first = of_sockets_.pop().second;
     index = first.nic;

@@ -9,7 +9,7 @@
 #endif
 
 static void law_setup(struct nic_device* d) {
-  if (!law.open && !law.send && !law.ack && !law.cnp && !law.loss && !law.silence)
+  if (!law.open && !law.send && !law.ack && !law.cnp && !law.loss && !law.silence && !law.refresh)
     nic_fail("it has no `static const struct law law` that names a hook for flows");
   if (law.cnp && law.delivery != LAW_ROCE) nic_fail("a `cnp` hook needs `.delivery = LAW_ROCE`");
   d->device_bytes = sizeof(struct law_nic) + law.settings_bytes;
@@ -48,7 +48,7 @@ static void law_open(struct nic_device* d, struct nic_connection* c) {
   struct law_flow* flow = &law_of(c)->flow;
   flow->window = INT32_MAX;
   flow->review_at = NIC_NEVER;
-  if (!law.send) flow->send_idle_until = NIC_NEVER;
+  if (!law.send && !law.refresh) flow->send_idle_until = NIC_NEVER;
   law_follow_path(d, c);
   flow->packet_bytes = law_min(c->payload_bytes + headers, d->mtu) + framing;
   flow->packet_time = 8.0 * NIC_SECOND * flow->packet_bytes / (double)c->rate;
@@ -131,7 +131,10 @@ LAW_FLAT static void law_transmit(struct nic_device* d, struct nic_connection* c
     law_plan(d, c);
     if (own->pacer.due_at > d->now) return;
   }
-  if (d->now >= flow->send_idle_until) law_tell(law.send, d, c, &(struct law_event){0});
+  if (d->now >= flow->send_idle_until) {
+    law_tell(law.refresh, d, c, &(struct law_event){0});
+    law_tell(law.send, d, c, &(struct law_event){0});
+  }
   uint32_t wire_bytes = 0;
   struct nic_packet packet = {
       .flags = NIC_ECN_CAPABLE, .path = flow->path % NIC_PATHS, .word_count = law.delivery != LAW_ROCE};

@@ -46,7 +46,7 @@ static inline void law_tell(void (*hook)(const struct law_event*), struct nic_de
   event->flow = &law_of(c)->flow;
   event->settings = law_settings(d);
   event->state = law.state_bytes != 0 ? law_of(c)->state : NULL;
-  if (law.send) event->flow->send_idle_until = 0;  // this hook may change what `send` would do
+  if (law.send || law.refresh) event->flow->send_idle_until = 0;  // this hook may change what those would do
   hook(event);
   if (!(event->flow->window >= 0)) nic_fail("a flow's window is negative or not a number");
   if (!(event->flow->rate >= 0)) nic_fail("a flow's rate is negative or not a number");

@@ -31,7 +31,7 @@ class alignas(64) Nic final : public Services {
   std::optional<Outgoing> step();
 
   // These come in the order of their times, and before any step at the same time.
-  [[gnu::noinline]] void obey(VirtualTime time, Command command);
+  [[gnu::noinline]] void obey(VirtualTime time, Command& command);
   void receive(const Arrival& arrival);
   [[gnu::noinline]] void send_for_socket(VirtualTime time, const Outgoing& packet);
 
@@ -207,6 +207,8 @@ class alignas(64) Nic final : public Services {
   Pair* addressee_of(const Arrival& arrival);
   bool has_usual_room(const Pair& pair);
   bool is_next_usual(const Pair& pair, const Arrival& arrival);
+  bool is_new_usual(const Stream& stream, int64_t number);
+  void show_usual(Stream& stream, const Arrival& arrival, int64_t number);
   void store_usual(Pair& pair);
   void count_from_afar(uint32_t packets, uint32_t bytes);
   void count_arrival(const Arrival& arrival);
@@ -244,8 +246,8 @@ class alignas(64) Nic final : public Services {
   void set_pair(uint32_t number, PairSettings settings);
   void connect(Pair& pair);
   void destroy_pair(uint32_t number);
-  void post(const PostReceive& post, std::vector<Piece> pieces);
-  void post(Pair& pair, const PostSend& post, std::vector<Piece> pieces, Content carried);
+  void post(const PostReceive& post, Pieces pieces);
+  void post(Pair& pair, const PostSend& post, Pieces pieces, Content carried);
   void take_answer(const Purpose& purpose, Content content);
   [[gnu::noinline]] bool allows(uint32_t domain, const Piece& piece, uint8_t access) const;
   bool is_registered(const Piece& piece);
@@ -294,6 +296,7 @@ class alignas(64) Nic final : public Services {
     add_to_digest(arrival, content, shape_of(arrival));
   }
   void add_to_digest(const Arrival& arrival, uint64_t content, uint64_t shape);
+  bool take_usual_frame(const Arrival& arrival);
   std::optional<DropReason> take(const Arrival& arrival);
   [[gnu::noinline]] Pair* sender_of_returned(const Incoming& packet);
   void show(Stream& stream, uint16_t kind, int64_t number);
@@ -305,6 +308,7 @@ class alignas(64) Nic final : public Services {
   uint32_t accept(Stream& stream, const Incoming& packet);
   uint32_t accept_early(Stream& stream, const Incoming& packet);
   [[gnu::noinline]] void keep_early(Stream& stream, const Incoming& packet);
+  uint32_t catch_up_with_early(Stream& stream);
   bool carry_out_early(Stream& stream);
   void count_goodput(const Incoming& packet);
   void count_goodput(const Arrival& arrival, uint32_t bytes, bool is_datagram);
@@ -343,7 +347,8 @@ class alignas(64) Nic final : public Services {
   RateSpell sending_;
   Stream* calling_ = nullptr;          // whose hook runs
   const Incoming* offered_ = nullptr;  // the data that it may accept,
-  const Arrival* usual_ = nullptr;     // or the next middle packet of a write, which will be stored
+  const Arrival* usual_ = nullptr;     // or a new middle packet of a write, which will be taken
+  int64_t usual_number_ = 0;
   bool may_send_ = false;
   uint8_t steady_lane_ = 0, reply_lane_ = 0;  // the last of each
   bool has_met_usual_ = false;                // under a law over RoCE, so that run_steadily() is worth a try

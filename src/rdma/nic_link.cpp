@@ -124,10 +124,11 @@ std::optional<Outgoing> Nic::step() {
 void Nic::serve(uint32_t lane) {
   Lane& waiting = lanes_[lane];
   if (!waiting.replies.empty()) {
-    const Outgoing reply = waiting.replies.pop();
+    const Outgoing& reply = waiting.replies.front();
     if (reply.is_stamped) add_to_first_word(bus_.common.frames.head(reply.frame), to_ps(now_));
     if (reply.is_timed) add_wait(bus_.common.frames.head(reply.frame), reply.bytes, kTimeZero, now_);
     start(lane, reply);
+    waiting.replies.drop();
   } else if (const uint32_t who = waiting.line.pop(); who != kSockets) {
     streams_[who]->is_in_line = false;
     take_turn(*streams_[who]);

@@ -25,7 +25,7 @@ Nic::Nic(Bus& bus, NicId id, Rate rate)
   settle();
 }
 
-void Nic::obey(VirtualTime time, Command command) {
+void Nic::obey(VirtualTime time, Command& command) {
   now_ = time;
   switch (command.kind) {
     case Kind::kRegister: {
@@ -150,7 +150,7 @@ bool Nic::look_up_key(uint32_t key) {
   return key == recent_key_;
 }
 
-void Nic::post(const PostReceive& post, std::vector<Piece> pieces) {
+void Nic::post(const PostReceive& post, Pieces pieces) {
   Receive receive{post.id, length_of(pieces), std::move(pieces)};
   if (post.shared != 0) {
     shared_[post.shared].receives.push(std::move(receive));
@@ -162,7 +162,7 @@ void Nic::post(const PostReceive& post, std::vector<Piece> pieces) {
   }
 }
 
-void Nic::post(Pair& pair, const PostSend& post, std::vector<Piece> pieces, Content carried) {
+void Nic::post(Pair& pair, const PostSend& post, Pieces pieces, Content carried) {
   const uint64_t length = length_of(pieces);
   const bool swaps = post.verb == Verb::kCompareSwap;
   Message request{{.length = static_cast<uint32_t>(length),

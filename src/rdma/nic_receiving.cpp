@@ -44,6 +44,34 @@ void Nic::add_to_digest(const Arrival& arrival, uint64_t content, uint64_t shape
   bus_.digest += mix((mix(to_ps(arrival.time) * kGoldenRatio + sender) + shape) ^ content);
 }
 
+// As take(), for an extended packet that is usual. False if it has done nothing.
+bool Nic::take_usual_frame(const Arrival& arrival) {
+  if (arrival.tos & contract::kTosTrimmed || arrival.bytes == 0) return false;
+  nic_device& device = transport_.device();
+  const UsualHeaders headers = read_usual_headers(arrival.body.head, arrival.bytes, device);
+  Pair* const pair = headers.bytes != 0 && udp_of(arrival).destination_port == kExtendedPort
+                         ? find_pair(headers.pair)
+                         : nullptr;
+  if (!pair || !pair->requests.is_known || pair->settings.peer_address != ip_of(arrival).source) return false;
+  Stream& stream = pair->requests;
+  const int64_t number = unwrap(headers.psn - pair->settings.receive_psn, stream.delivered);
+  if (headers.is_ack ? headers.payload_bytes != 0
+                     : headers.payload_bytes != pair->payload_bytes || arrival.body.tail != zeros() ||
+                           !is_new_usual(stream, number))
+    return false;
+  add_to_digest(arrival, hash_of_headers(arrival, headers.bytes));
+  device.in.flags = headers.wants_ack * NIC_WANTS_ACK | is_marked(arrival) * NIC_MARKED;
+  device.payload_bytes = headers.payload_bytes;
+  if (headers.is_ack) {
+    take_reply(*pair, {.operation = Operation::kAcknowledge, .psn = headers.psn},
+               udp_of(arrival).source_port);
+  } else {
+    if (number > stream.delivered) count_out_of_order(*pair);
+    show_usual(stream, arrival, number);
+  }
+  return true;
+}
+
 [[gnu::flatten]] void Nic::receive_any(const Arrival& arrival) {
   if (arrival.bytes == 0) {
     paused_ = arrival.tos;
@@ -65,11 +93,6 @@ std::optional<DropReason> Nic::take(const Arrival& arrival) {
     packet.header = brief::header_of(arrival.brief, arrival.bytes);
     packet.payload.bytes = header.payload_bytes;
     show_brief(arrival, header.payload_bytes);
-  } else if (bus_.takes_shortcuts && !is_trimmed && arrival.body.tail == zeros() &&
-             arrival.bytes > kHeadBytes && udp_of(arrival).destination_port == kExtendedPort &&
-             read_usual_headers(arrival.body.head, arrival.bytes, packet.header, device)) {
-    packet.payload.bytes = header.payload_bytes;
-    add_to_digest(arrival, hash_of_headers(arrival, kUsualHeaderBytes));
   } else {
     const uint32_t header_bytes =
         read_headers(arrival.body, arrival.bytes, is_trimmed, packet.header, device);
@@ -261,6 +284,10 @@ uint32_t Nic::accept(Stream& stream, const Incoming& packet) {
     return NIC_REFUSED;
   }
   if (is_new) count_goodput(packet);
+  return catch_up_with_early(stream);
+}
+
+uint32_t Nic::catch_up_with_early(Stream& stream) {
   while (stream.is_early(stream.delivered)) {
     if (!carry_out_early(stream)) return NIC_REFUSED;
   }
@@ -270,9 +297,7 @@ uint32_t Nic::accept(Stream& stream, const Incoming& packet) {
 // Of a usual packet its bit tells all.
 uint32_t Nic::accept_early(Stream& stream, const Incoming& packet) {
   if (stream.is_early(packet.number)) return NIC_DUPLICATE;
-  const size_t word = packet.number / 64 - stream.delivered / 64;
-  if (word >= stream.early_bits.size()) stream.early_bits.grow_to(word + 1);
-  stream.early_bits[word] |= uint64_t{1} << packet.number % 64;
+  stream.note_early(packet.number);
   if (!is_usual(stream, packet)) keep_early(stream, packet);
   count_goodput(packet);
   return NIC_ACCEPTED;

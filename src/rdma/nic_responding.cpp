@@ -103,7 +103,8 @@ bool Nic::store(Pair& pair, const Header& header, const Payload& payload) {
   } else if (const Status status = check_receive(pair, payload.bytes); status != Status::kSuccess) {
     return refuse(pair, status == Status::kLocalLength ? kInvalidRequest : kOperationFailed, status);
   }
-  if (!place(pair, writes ? std::span(&pair.target, 1) : pair.receive->pieces, pair.arrived, payload))
+  if (!place(pair, writes ? std::span<const Piece>(&pair.target, 1) : pair.receive->pieces, pair.arrived,
+             payload))
     return writes ? refuse(pair, kNoAccess) : refuse(pair, kOperationFailed, Status::kLocalProtection);
   pair.arrived += payload.bytes;
   pair.arriving = header.is_last ? Operation::kNone : header.operation;
@@ -135,7 +136,8 @@ void Nic::begin_atomic(Pair& pair, const Header& header) {
 void Nic::respond(Pair& pair, const Header& header, int64_t request) {
   Message response{
       {.operation = Operation::kReadResponse, .messages_done = pair.messages_done, .request = request}};
-  response.pieces = {memory_of(header)};
+  const Piece memory = memory_of(header);
+  response.pieces = {&memory, 1};
   if (header.operation == Operation::kRead) {
     response.length = header.length;
     response.content = Content(header.length);

@@ -159,6 +159,19 @@ bool Nic::is_next_usual(const Pair& pair, const Arrival& arrival) {
          arrival.bytes == pair.payload_bytes + brief::kDataOverheadBytes && has_usual_room(pair);
 }
 
+// Likewise in any order.
+bool Nic::is_new_usual(const Stream& stream, int64_t number) {
+  const uint64_t ahead = number - stream.delivered;
+  return ahead < NIC_WINDOW_MAX && !stream.is_early(number) && (ahead != 0 || has_usual_room(stream.pair));
+}
+
+void Nic::show_usual(Stream& stream, const Arrival& arrival, int64_t number) {
+  usual_ = &arrival;
+  usual_number_ = number;
+  show(stream, NIC_DATA, number);
+  usual_ = nullptr;
+}
+
 void Nic::store_usual(Pair& pair) {
   place_zeros(pair, {pair.target.address + pair.arrived, pair.payload_bytes, pair.target.key});
   pair.arrived += pair.payload_bytes;
@@ -180,9 +193,7 @@ inline bool Nic::take_usual(Pair& pair, const Arrival& arrival) {
     return false;
   show_brief(arrival, pair.payload_bytes);
   has_met_usual_ = transport_.format().is_roce_law;
-  usual_ = &arrival;
-  show(stream, NIC_DATA, stream.delivered);
-  usual_ = nullptr;
+  show_usual(stream, arrival, stream.delivered);
   survey_arriving(pair);
   return true;
 }
@@ -212,17 +223,26 @@ inline void Nic::count_arrival(const Arrival& arrival) {
 void Nic::receive(const Arrival& arrival) {
   now_ = arrival.time;
   count_arrival(arrival);
-  if (Pair* pair = addressee_of(arrival); !pair || !take_usual(*pair, arrival)) receive_any(arrival);
+  Pair* const pair = addressee_of(arrival);
+  const bool may_be_usual_frame = is_extended() && arrival.brief == 0 && bus_.takes_shortcuts;
+  if (!(pair ? take_usual(*pair, arrival) : may_be_usual_frame && take_usual_frame(arrival)))
+    receive_any(arrival);
   settle();
 }
 
 [[gnu::flatten]] uint32_t Nic::accept() {
   if (!usual_) return accept_any();
   Stream& stream = *calling_;
-  store_usual(stream.pair);
-  transport_.connection_at(stream.place).delivered = ++stream.delivered;
   count_goodput(*std::exchange(usual_, nullptr), stream.pair.payload_bytes, false);
-  return NIC_ACCEPTED;
+  if (usual_number_ != stream.delivered) {
+    stream.note_early(usual_number_);
+    return NIC_ACCEPTED;
+  }
+  store_usual(stream.pair);
+  stream.deliver(1);
+  const uint32_t result = catch_up_with_early(stream);
+  transport_.connection_at(stream.place).delivered = stream.delivered;
+  return result;
 }
 
 // What the built-in transports call, under the names that CMakeLists.txt gives them. Exceptions pass through.

@@ -6,7 +6,7 @@
 #include <map>
 #include <optional>
 
-#include "contract/rdma.hpp"
+#include "rdma/commands.hpp"
 #include "rdma/common.hpp"
 #include "rdma/wire.hpp"
 
@@ -37,7 +37,7 @@ struct MessageFields {
 // A request, or a response to one.
 struct Message : MessageFields {
   Content content;  // what its packets carry
-  std::vector<Piece> pieces;
+  Pieces pieces;
 
   uint32_t payload_bytes() const { return wants_response(operation) ? 0 : length; }
   bool is_withdrawn() const { return is_response(operation) && first == end; }  // see Nic::respond_again()
@@ -131,15 +131,20 @@ struct Stream : OfPair, StreamFields {
   Queue<uint64_t> early_bits;  // which have been accepted, from the word of packet `delivered` on
   std::map<int64_t, Early> early;
 
-  bool is_early(int64_t number) const {
-    const size_t word = number / 64 - delivered / 64;
+  bool is_early(uint64_t number) const {
+    const size_t word = number / 64 - (delivered >> 6);
     return word < early_bits.size() && (early_bits[word] >> number % 64 & 1) != 0;
+  }
+  void note_early(uint64_t number) {
+    const size_t word = number / 64 - (delivered >> 6);
+    if (word >= early_bits.size()) early_bits.grow_to(word + 1);
+    early_bits[word] |= uint64_t{1} << number % 64;
   }
   void deliver(int64_t packets) {
     const int64_t before = std::exchange(delivered, delivered + packets);
     if (early_bits.empty()) return;
-    for (int64_t word = before / 64; word < delivered / 64 && !early_bits.empty(); ++word) early_bits.pop();
-    if (early_bits.size() == 1 && early_bits[0] >> delivered % 64 == 0) early_bits.clear();
+    for (int64_t word = before >> 6; word < delivered >> 6 && !early_bits.empty(); ++word) early_bits.pop();
+    if (early_bits.size() == 1 && early_bits[0] >> (delivered & 63) == 0) early_bits.clear();
     while (!early.empty() && early.begin()->first < delivered) early.erase(early.begin());
   }
 
@@ -165,7 +170,7 @@ struct Stream : OfPair, StreamFields {
 struct Receive {
   uint64_t id = 0;
   uint64_t length = 0;
-  std::vector<Piece> pieces;
+  Pieces pieces;
 
   void serialize(auto& archive) { archive(id, length, pieces); }
 };

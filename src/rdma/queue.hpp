@@ -52,6 +52,10 @@ class Queue {
     ++first_;
     tidy();
   }
+  void drop_last() {
+    items_.pop_back();
+    tidy();
+  }
 
   void remove(const T& item) {
     items_.erase(std::remove(items_.begin() + first_, items_.end(), item), items_.end());

@@ -119,7 +119,7 @@ static inline int64_t sr_take(struct sr_sender* s) {
 }
 
 static inline void sr_clear(uint64_t* word, int32_t* count, uint64_t bits) {
-  for (uint64_t left = *word & bits; left != 0; left &= left - 1) --*count;
+  *count -= __builtin_popcountll(*word & bits);
   *word &= ~bits;
 }
 

@@ -29,8 +29,8 @@ struct law_flow {
   // without waiting for the flow's pace.
   int64_t review_at;
 
-  // And this, which is 0 whenever a hook begins. Until then, or until the flow's next hook, `send` is not
-  // called, which makes a run over LAW_ROCE much quicker.
+  // And this, which is 0 whenever a hook begins. Until then, or until the flow's next hook, neither `refresh`
+  // nor `send` is called, which makes a run over LAW_ROCE much quicker.
   int64_t send_idle_until;
 };
 
@@ -82,6 +82,10 @@ struct law {
   void (*loss)(const struct law_event*);
   void (*silence)(const struct law_event*);  // nothing comes back, so a probe or a repeat is about to leave
   void (*review)(const struct law_event*);   // for a rate that changes with time alone: see `review_at`
+
+  // For timers that need not have run until a packet is about to leave. It comes just before `send`, and sets
+  // `send_idle_until` to the next of them. That counts only in a law without `send`, which sees every packet.
+  void (*refresh)(const struct law_event*);
 };
 
 static inline double law_min(double a, double b) { return a < b ? a : b; }

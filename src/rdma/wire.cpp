@@ -286,24 +286,29 @@ uint32_t read_headers(Body parts, uint32_t bytes, bool is_trimmed, Header& heade
   return header_bytes;
 }
 
-bool read_usual_headers(const char* head, uint32_t bytes, Header& header, nic_device& device) {
-  static_assert(kUsualHeaderBytes == kOuterBytes + kBaseBytes + sizeof(uint64_t));
-  constexpr uint32_t kCode = kOpcodes.codes[static_cast<int>(Operation::kWrite)][false][false][false];
+UsualHeaders read_usual_headers(const char* head, uint32_t bytes, nic_device& device) {
+  const auto lead_of = [](Operation operation, bool is_whole) -> uint32_t {
+    return kOpcodes.codes[static_cast<int>(operation)][is_whole][is_whole][false] << 24 | kMigrated |
+           kDefaultPartition;
+  };
+  constexpr uint32_t kAethBytes = 4;
+  const uint32_t room = std::min(bytes, kHeadBytes);
+  if (room < kOuterBytes + kBaseBytes) return {};
   const char* at = head + kOuterBytes;
-  const uint32_t lead = get<uint32_t>(at), pair = get<uint32_t>(at), psn = get<uint32_t>(at);
-  if (lead != (kCode << 24 | kMigrated | kDefaultPartition) || pair >> 24 != 1 || (psn >> 24 & 0x7f) != 0)
-    return false;
-  header.operation = Operation::kWrite;
-  header.is_first = header.is_last = false;
-  header.wants_ack = psn >> 31 != 0;
-  header.pair = pair & 0xff'ffff;
-  header.psn = psn & 0xff'ffff;
-  header.payload_bytes = bytes - kUsualHeaderBytes - kIcrcBytes;
   device.hop_count = 0;
-  device.in.word_count = 1;
-  device.in.words[0] = get<uint64_t>(at);
+  at += read_telemetry(at, room - kOuterBytes - kBaseBytes, device);
+  const uint32_t lead = get<uint32_t>(at), pair = get<uint32_t>(at), psn = get<uint32_t>(at);
+  const bool is_ack = lead == lead_of(Operation::kAcknowledge, true);
+  const uint32_t words = pair >> 24, header_bytes = at - head + 8 * words + kAethBytes * is_ack;
+  if ((!is_ack && lead != lead_of(Operation::kWrite, false)) || words > NIC_WORDS_MAX ||
+      (psn >> 24 & 0x7f) != 0 || header_bytes + kIcrcBytes > room)
+    return {};
+  for (uint32_t i = 0; i < words; ++i) device.in.words[i] = get<uint64_t>(at);
+  if (is_ack && static_cast<uint8_t>(*at) != kAccepted) return {};
+  device.in.word_count = words;
   device.in.waited = 0;
-  return true;
+  return {header_bytes,  bytes - header_bytes - kIcrcBytes, pair & 0xff'ffff, psn & 0xff'ffff, is_ack,
+          psn >> 31 != 0};
 }
 
 // The fields that switches may change count as ones, and so does InfiniBand's absent link header.

@@ -125,9 +125,13 @@ void add_wait(char* packet, uint32_t bytes, VirtualTime from, VirtualTime to);
 // trimmed packet only those and the base header are read.
 uint32_t read_headers(Body parts, uint32_t bytes, bool is_trimmed, Header& header, nic_device& device);
 
-// The same for the middle of an extended write that has one word and nothing more, and otherwise false.
-inline constexpr uint32_t kUsualHeaderBytes = 48;
-bool read_usual_headers(const char* head, uint32_t bytes, Header& header, nic_device& device);
+// The same for the middle of a write or a plain acknowledgement, if it is not timed. Otherwise `bytes` is 0.
+struct UsualHeaders {
+  uint32_t bytes = 0, payload_bytes = 0;
+  uint32_t pair = 0, psn = 0;
+  bool is_ack = false, wants_ack = false;
+};
+UsualHeaders read_usual_headers(const char* head, uint32_t bytes, nic_device& device);
 
 // Packets from another worker share one tail of zeros. `known_zeros` remembers it, to spare reading it again.
 Payload payload_of(const Frames& frames, Body parts, uint32_t header_bytes, uint32_t bytes,

@@ -1,7 +1,10 @@
 #include "traffic/wait_graph.hpp"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <map>
+#include <numeric>
 
 #include "base/check.hpp"
 
@@ -16,6 +19,23 @@ waits::Table<Item> append_table(Bytes& file, const std::vector<Item>& items, siz
   const waits::Table<Item> table{file.size(), count};
   file.append(reinterpret_cast<const char*>(items.data()), items.size() * sizeof(Item));
   return table;
+}
+
+// Stable, and several times as quick as comparing, for the millions of edges of an all-to-all.
+template <class Item>
+void sort_by_digits(std::vector<Item>& items, const auto& key_of) {
+  constexpr uint64_t kDigits = 256;
+  uint64_t varying = 0;
+  for (const Item& item : items) varying |= key_of(item) ^ key_of(items[0]);
+  std::vector<Item> sorted(items.size());
+  for (; varying != 0; items.swap(sorted)) {
+    const int shift = std::countr_zero(varying);
+    varying &= ~((kDigits - 1) << shift);
+    std::array<size_t, kDigits> places{};
+    for (const Item& item : items) ++places[(key_of(item) >> shift) % kDigits];
+    std::exclusive_scan(places.begin(), places.end(), places.begin(), size_t{0});
+    for (const Item& item : items) sorted[places[(key_of(item) >> shift) % kDigits]++] = item;
+  }
 }
 
 }  // namespace
@@ -55,9 +75,12 @@ std::vector<WaitGraph::Edge> WaitGraph::plain_edges(std::vector<waits::Shape>& s
     shapes.push_back({.delay_ns = from.delay_ns, .processor = kNoProcessor, .terms = 1});
     edges.push_back({{Term::Kind::kNodeOver, step}, to});
   }
-  std::ranges::sort(edges, {}, [](const Edge& edge) {
-    return std::tuple(edge.from.kind != Term::Kind::kFlowDone, edge.from.id, edge.to, edge.from.kind);
-  });
+  const auto source = [](const Edge& edge) {
+    return uint64_t{edge.from.kind != Term::Kind::kFlowDone} << 32 | edge.from.id;
+  };
+  const auto order = [&](const Edge& edge) { return std::tuple(source(edge), edge.to, edge.from.kind); };
+  sort_by_digits(edges, source);  // which keeps them in the order of their ends, as most are
+  if (!std::ranges::is_sorted(edges, {}, order)) std::ranges::sort(edges, {}, order);
   return edges;
 }
 

@@ -359,7 +359,7 @@ TEST(Commands, damaged_lists_are_refused_or_harmless) {
     ASSERT_TRUE(is_taken || round != 0);
     refused += !is_taken;
     if (commands.next() == kNever) continue;
-    EXPECT_EQ(commands.pop().content.missing(), 0);
+    EXPECT_EQ(commands.first().content.missing(), 0);
   }
   EXPECT_GT(refused, 400);
 }

@@ -1,3 +1,4 @@
+#include "base/prefetch.hpp"
 #include "runtime/fd/descriptors.hpp"
 #include "runtime/player_marks.hpp"
 #include "runtime/text.hpp"
@@ -43,6 +44,7 @@ constexpr uint32_t kChooseNumber = 0x534c;
 long choose_number(Context& context, const uint32_t& number) {
   if (number <= rdma::kManagerPair || number > kNumberMax) return -EINVAL;
   context.next_number = number;
+  prefetch_line(objects().table.bucket(Object::hash_of(context.device, ObjectKind::kPair, number)));
   return 0;
 }
 

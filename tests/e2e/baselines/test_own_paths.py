@@ -99,8 +99,8 @@ def test_a_hook_that_is_added_to_a_copy_of_dcqcn_ends_its_idle_time(lab):
     hook = "static void up(const struct law_event* e) { ((struct state*)e->state)->rate *= 1.001; }\n"
     law = "static const struct law law = {"
     changed = (ROOT / "src/rdma/dcqcn.c").read_text().replace(law, f"{hook}{law}.ack = up, ")
-    (lab.inputs / "idle.c").write_text("#define DCQCN_SEND_IDLES\n" + changed)
-    (lab.inputs / "busy.c").write_text(changed)
+    (lab.inputs / "idle.c").write_text(changed)
+    (lab.inputs / "busy.c").write_text(changed.replace("f->rate == 0 ? NIC_NEVER : next", "0"))
     settings = over_rdma(lab, [(host, 0, 2_000_000, 100) for host in range(1, 5)], "dcqcn")
     idle, busy, plain = (lab.run({**settings, "host": {"rdma": {"transport": name}}}).digest
                          for name in ["./idle.c", "./busy.c", "dcqcn"])
@@ -108,12 +108,15 @@ def test_a_hook_that_is_added_to_a_copy_of_dcqcn_ends_its_idle_time(lab):
 
 
 def test_the_send_of_a_copy_of_dcqcn_sees_every_packet(lab):
-    head = "static void on_send(const struct law_event* e) {"
+    hook = 'static void count(const struct law_event* e) { nic_log("sent", 1); }\n'
+    law = "static const struct law law = {"
     (lab.inputs / "copy.c").write_text((ROOT / "src/rdma/dcqcn.c").read_text().replace(
-        head, head + 'nic_log("sent", 1);'))
-    settings = over_rdma(lab, [(1, 0, 100 * 4096, 100)], "dcqcn")
+        law, f"{hook}{law}.send = count, "))
+    settings = over_rdma(lab, [(host, 0, 1000 * 4096, 100) for host in range(1, 5)], "dcqcn")
     output = lab.run({**settings, "host": {"rdma": {"transport": "./copy.c"}}})
-    assert output.text(1, "nic-series.csv").count(",sent,") == 100
+    assert output.text(1, "nic-series.csv").count(",sent,") == 1000
+    assert output.summary["counters"]["marks"] > 0
+    assert output.table("flows.csv") == lab.run(settings).table("flows.csv")
 
 
 def test_tcp_does_not_wait_for_a_handshake_that_was_lost_before_its_flow(lab):
