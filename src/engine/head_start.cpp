@@ -79,7 +79,7 @@ size_t HeadStart::look_ahead(const Stretch& stretch, Room& room) {
     // The first packet may have begun long before.
     outlook.influx.on_each = mtu + wire_bytes_in(stretch.until - stretch.from, tor.rate_max);
     outlook.is_clear = outlook.is_clear && tor.may_have_one &&
-                       partition_.switches[elements[slot]]->surely_admits(outlook.influx);
+                       partition_.switches[elements[slot]]->promises_room(outlook.influx, stretch.until);
   }
   return rising;
 }

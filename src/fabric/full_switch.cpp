@@ -72,9 +72,12 @@ VirtualTime FullSwitch::next_work() const {
   network_.extensions.prefetch(arrivals);
   for (Packet* arrival : workspace.sorter.sort(arrivals, Precedes(network_))) {
     Packet& packet = *arrival;
-    advance(packet.time + Duration{1}, workspace);
-    router_.follow_faults(packet.time);
+    const VirtualTime now = packet.time;
+    advance(now + Duration{1}, workspace);
+    router_.follow_faults(now);
     if (const uint32_t port = find_port(packet, workspace); port != kNoPort) arrive(packet, port, workspace);
+    if (now < has_room_until_ && admission_.buffer.has_refused) [[unlikely]]
+      throw BrokenSwitchPromise(network_.topology.name(node_), "filled its buffer", has_room_until_);
   }
   advance(horizon, workspace);
 }

@@ -26,7 +26,7 @@ class FullSwitch final : public SwitchElement {
   Bytes save_port(uint32_t port) override;
   void adopt_port(uint32_t port, ByteView state) override;
   VirtualTime end_adoptions() override;
-  bool surely_admits(const Influx& influx) override;
+  bool promises_room(const Influx& influx, VirtualTime until) override;
   VirtualTime run_up_ports(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace) override;
 
  private:
@@ -133,6 +133,7 @@ class FullSwitch final : public SwitchElement {
   std::vector<OutageStep> outage_steps_;
   uint32_t outage_steps_taken_ = 0;  // they may be taken late while the switch pauses nobody
   bool has_faulty_input_ = false;
+  VirtualTime has_room_until_;  // as it has promised for a head start
   uint32_t coupling_;
   bool is_promising_;  // it is a part of a switch, and sees only its own share of the buffer
   bool may_pause_;

@@ -5,10 +5,10 @@
 
 namespace slowlight {
 
-bool FullSwitch::surely_admits(const Influx& influx) {
+bool FullSwitch::promises_room(const Influx& influx, VirtualTime until) {
   if (!(coupling_ & kSharesBuffer)) return true;
   if (!is_calm_ && !(is_calm_ = !pauses_anybody())) return false;
-  const SharedBuffer& buffer = admission_.buffer;
+  SharedBuffer& buffer = admission_.buffer;
   uint64_t lossy = 0;
   if (buffer.lossless() != UINT8_MAX) {
     const uint32_t up_links = ports_.size() - network_.topology.node(node_).down_links;
@@ -16,7 +16,10 @@ bool FullSwitch::surely_admits(const Influx& influx) {
     for (uint32_t priority = 0; priority < kPriorities; ++priority)
       lossy += (buffer.lossless() >> priority & 1) != 0 ? 0 : influx.from_hosts[priority];
   }
-  return buffer.surely_admits(ports_.size(), influx.on_each, lossy);
+  if (!buffer.surely_admits(ports_.size(), influx.on_each, lossy)) return false;
+  buffer.has_refused = false;
+  has_room_until_ = std::max(has_room_until_, until);
+  return true;
 }
 
 // The down ports sit it out.

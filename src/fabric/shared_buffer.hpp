@@ -110,7 +110,7 @@ class SharedBuffer {
   }
 
   std::vector<std::array<uint32_t, kPriorities>> unpausable_bytes;  // by port; empty if there can be none
-  bool has_refused = false;                                         // since it was made; not saved
+  bool has_refused = false;  // since it was made, or last cleared; not saved
 
  private:
   struct Account {

@@ -91,8 +91,9 @@ class SwitchElement {
 
   // ---- For a whole ToR of a fat tree: see engine/head_start.hpp.
 
-  // Whether it would pause nobody and refuse nothing, even if nothing left.
-  virtual bool surely_admits(const Influx& /*influx*/) { return false; }
+  // Whether it would pause nobody and refuse nothing before `until`, even if nothing left. If it does all the
+  // same, run() throws BrokenSwitchPromise.
+  virtual bool promises_room(const Influx& /*influx*/, VirtualTime /*until*/) { return false; }
 
   // Then, like run() for its up ports alone. `arrivals` are all that come for those.
   virtual VirtualTime run_up_ports(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace) {

@@ -18,16 +18,20 @@ constexpr ToyPlacement kWithHeadStarts{.partitions = 4,
                                        .whole_planes = true,
                                        .head_starts = 1};
 
-Scenario four_racks(const std::string& switches, Duration length) {
-  return Scenario(
-      "sync: causal\ntrace: {packets: all}\nmeasure: {busiest: 2, interval: 10us}\n"
-      "topology: {fat_tree: {pods: 2, racks_per_pod: 2, hosts_per_rack: 4}, rate: 100Gbps, latency: 1us, "
-      "mtu: 1500}\nswitch: {shared_buffer: {size: 100MB}, " +
-          switches + "}\n",
-      length);
+Scenario four_racks(uint32_t uplinks, const std::string& switches, Duration length) {
+  return Scenario(fmt::format(R"(
+sync: causal
+topology: {{fat_tree: {{pods: 2, racks_per_pod: 2, hosts_per_rack: 4, rack_uplinks: {}}},
+           rate: 100Gbps, latency: 1us, mtu: 1500}}
+switch: {{shared_buffer: {{size: 100MB}}, {}}}
+trace: {{packets: all}}
+measure: {{busiest: 2, interval: 10us}}
+)",
+                              uplinks, switches),
+                  length);
 }
 
-// In each wave most hosts flood one from the same moment on, while that one's rack sends out. Only the ToRs
+// In each wave most hosts flood one from the same moment on, while some of its rack send out. Only the ToRs
 // are tight: a few microseconds of that fill them.
 Scenario floods_at_tight_tors(uint64_t seed) {
   Random random(seed);
@@ -38,10 +42,10 @@ Scenario floods_at_tight_tors(uint64_t seed) {
   if (switches.empty()) switches = among({"", "trim: {}, ", "buffer_scope: priority, "});
   switches += among({"", "ecn: {min: 5kB, max: 40kB, probability: 0.5}, "});
   switches += among({"routing: spray", "routing: spray", "routing: adaptive", "routing: ecmp"});
-  Scenario scenario = four_racks(switches, 300us);
+  Scenario scenario = four_racks(random.below(2) == 0 ? 4 : 1, switches, 300us);
   SwitchSettings& settings = scenario.experiment.switches;
-  const double alpha = 1.0 / (1 << random.below(3) * 2);
-  const double threshold = 30'000 + random.below(150'000);
+  const double alpha = 1.0 / (1 << random.below(4) * 2);
+  const double threshold = 30'000 + random.below(400'000);
   settings.tiers[static_cast<size_t>(Tier::kTor)].shared_buffer = {
       settings.headroom_total(scenario.topology, scenario.topology.tor(0)) + 150'000 +
           static_cast<uint64_t>(threshold / alpha),
@@ -49,13 +53,15 @@ Scenario floods_at_tight_tors(uint64_t seed) {
   for (VirtualTime wave = kTimeZero + 10us; wave < kTimeZero + 250us; wave += 80us) {
     const HostId victim(random.below(kHosts));
     const VirtualTime start = wave + 1ns * random.below(6000);
-    const uint8_t tos = random.below(2) * 0xe0;
+    const uint8_t flood_tos = random.below(2) * 0xe0, outward_tos = (random.below(4) == 0) * 0xe0;
+    const uint32_t outward_hosts = random.below(3) * kRackHosts / 2;
     for (HostId host = 0; host < kHosts; ++host) {
       const bool sends_out =
-          host == victim || (host / kRackHosts == victim / kRackHosts && random.below(3) != 0);
+          host == victim || (host / kRackHosts == victim / kRackHosts && host % kRackHosts < outward_hosts);
       const HostId destination = sends_out ? HostId{(host + kRackHosts * (1 + host % 3)) % kHosts} : victim;
+      const uint8_t tos = sends_out ? outward_tos : flood_tos;
       std::vector<ToySend>& script = scenario.scripts[host];
-      script.insert(script.end(), 10 + random.below(sends_out ? 150 : 50),
+      script.insert(script.end(), 10 + random.below(sends_out ? 150 : 90),
                     {.time = start, .destination = destination, .bytes = 1500, .tos = tos});
     }
   }
@@ -88,7 +94,7 @@ TEST(HeadStart, floods_that_fill_a_tor_change_no_result) {
 
 // The shortest packets, each a link's delay after the last, come exactly when a promise lets them.
 TEST(HeadStart, its_promise_holds_and_one_picosecond_more_does_not) {
-  Scenario scenario = four_racks("pfc: {priorities: all}", 100us);
+  Scenario scenario = four_racks(4, "pfc: {priorities: all}", 100us);
   const Duration delay = Layout(scenario.experiment, scenario.topology).delay(0);
   for (HostId host = 0; host < kHosts; ++host) {
     for (VirtualTime time; time < scenario.experiment.stop; time += delay)
