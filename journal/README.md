@@ -21,6 +21,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Where a round goes on 64 separate machines](sixty-four-machines.md)
 - [Inside a round: sleeping cores, futile trades, and working ahead](inside-a-round.md)
 - [When threads trade cores, and why the reference had become slower](trading-cores.md)
+- [A core that is taken away within a machine](stolen-cores.md)
 - [One model for `plan`, `--workers auto` and the advice](one-model.md)
 - [Running on the calm machines](calm-machines.md)
 - [Eight hundred machines](eight-hundred-machines.md)
@@ -31,6 +32,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [The training step on 16 machines, and head starts](the-step-on-16-machines.md)
 - [The switches' quick path](switch-speed.md)
 - [Switches that visit only their busy ports](busy-ports.md)
+- [What a hop costs, and why it is not 9 ns](cheaper-hops.md)
 - [Relaying frames, and spinning](relaying-frames.md)
 - [What splitting a run costs inside a worker](lanes.md)
 - [Shipping packets between machines](shipping-bodies.md)
