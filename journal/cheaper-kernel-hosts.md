@@ -91,6 +91,8 @@ Homa's whole 100 ms took 26.7 MB a host on 128 hosts, which would be 109 GB on 4
 
 ## What is left
 
+[A later page](linux-hosts-at-their-bound.md) takes these up.
+
 - **Sharing processes** would gain 1.2 times more, before the cost of checks. They were not built. The cheapest design seems to be 32-bit addresses from the GS base, which adds no instruction.
   But the kernel would need 4 GiB to itself with all that it is passed, computed jumps would need masks, and a module's wild pointer would often no longer fault.
 - A boot takes 12 to 18 ms, two thirds of it in the real kernel's page faults and their undoing. Seven idle `fq_codel` tables are 448 kB, and the relocated constants 236 kB.

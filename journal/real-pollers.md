@@ -51,5 +51,5 @@ So spinning costs 1.4 times what blocking does, where it cost 11.5 times in this
 
 ## What is left
 
-eRPC and testpmd were not profiled. They run on counted CPUs, where a single thread now has curves too, but no kept rounds and no idle calls. A loop with four or more fruitless calls between two idle ones is not skipped,
+eRPC and testpmd were [profiled later](bounds-of-sparse-and-threaded-hosts.md#pollers). They run on counted CPUs, where a single thread now has curves too, but no kept rounds and no idle calls. A loop with four or more fruitless calls between two idle ones is not skipped,
 since the meter of calls would have to be moved on. With many connections there are more kinds of round than the 96 that are kept. `poll`, `select` and Linux's sockets still stop a proof.
