@@ -4,7 +4,7 @@ JOBS ?= $(shell nproc)
 PYTEST = /usr/bin/python3 -m pytest -q --durations=10 --junitxml=build/durations/$@.xml
 QUICK := $(addprefix tests/e2e/,$(file <tests/e2e/quick.txt))
 
-.PHONY: all transport-dpdk build-tests run test build-all test-e2e test-faults test-slurm test-counted-linux test-sanitized test-address test-threads lint package clean
+.PHONY: all transport-dpdk build-tests run test build-all test-e2e test-faults test-slurm test-counted-linux test-bpf test-sanitized test-address test-threads lint package clean
 
 all:
 	@tools/install-packages tools/packages.txt
@@ -50,6 +50,10 @@ test-slurm: build-tests
 # The first run builds a second kernel, in 7 core-minutes, so these too are no part of `make test`.
 test-counted-linux: build-all
 	PYTHONPATH=tests/e2e tools/isolated $(PYTEST) tests/counted_linux
+
+# Likewise, with a third kernel.
+test-bpf: build-all
+	PYTHONPATH=tests/e2e tools/isolated $(PYTEST) tests/bpf
 
 test-sanitized: test-address test-threads
 

@@ -92,6 +92,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Making Linux's hosts cheaper](cheaper-kernel-hosts.md)
 - [Linux's hosts at their bound](linux-hosts-at-their-bound.md)
 - [The bounds on a sparse service, on threads, on pollers and on MPI's memory](bounds-of-sparse-and-threaded-hosts.md)
+- [BPF in Linux's stack](bpf.md)
 - [Sockets against an outside suite](sockets-against-linux.md)
 - [TCP: written here, and what it costs](tcp.md)
 - [TCP, read against Linux's source](tcp-against-linux.md)

@@ -70,7 +70,8 @@ static long watch_file(unsigned int fd, void *cookie, struct library_watched *wa
 	xa_store(&watches, fd, watch, GFP_KERNEL | __GFP_NOFAIL);
 	vfs_poll(file, &watch->table);
 	watch->socket = sock_from_file(file);
-	sock_set_flag(watch->socket->sk, SOCK_FASYNC);
+	if (!HAS_BPF || watch->socket)
+		sock_set_flag(watch->socket->sk, SOCK_FASYNC);
 	*watched = (struct library_watched){ file, file_inode(file)->i_ino };
 	fput(file);
 	return 0;
@@ -82,7 +83,7 @@ static long close_file(unsigned int fd)
 
 	if (watch && watch->queue)
 		remove_wait_queue(watch->queue, &watch->entry);
-	if (watch)
+	if (watch && (!HAS_BPF || watch->socket))
 		library_note_closing(watch->socket->sk);
 	kfree(watch);
 	return sys_close(fd);
@@ -135,7 +136,10 @@ long library_dispatch(const struct library_call *call)
 {
 	long (*handler)(long, long, long, long, long, long);
 	const long *words = call->arguments;
+	long result;
 
+	if (HAS_BPF && library_bpf_takes(call, &result))
+		return result;
 	if (call->number == LIBRARY_WATCH)
 		return watch_file(words[0], (void *)words[1], (void *)words[2]);
 	if (call->number == LIBRARY_FILE_MODE)

@@ -84,6 +84,8 @@ static void leave(u64 deadline)
 	library_give_back_pages();
 	if (IS_ENABLED(CONFIG_IP_SCTP))
 		library_deliver_chunks();
+	if (HAS_BPF)
+		library_mirror_rings();
 	library_count_judged();
 	if (library.booted) {
 		library.retransmissions = this_cpu_read(init_net.mib.tcp_statistics->mibs[TCP_MIB_RETRANSSEGS]);

@@ -9,6 +9,8 @@ struct sctp_chunk;
 struct sk_buff;
 struct sock;
 
+#include "../bpf/bpf.h"
+
 extern struct library_kernel library;
 
 /* For calling one of the host's functions, as in HOST(print)(text, bytes). */

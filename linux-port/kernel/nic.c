@@ -135,7 +135,9 @@ static void free_sent(unsigned int queue, int budget)
 /* On the host's stack. A buffer that is a piece of a page is one that receive offload can join without copying. */
 unsigned char *library_receive(unsigned int nic, unsigned int bytes, int sound)
 {
-	unsigned int ahead = NET_SKB_PAD + NET_IP_ALIGN, room = SKB_HEAD_ALIGN(ahead + ETH_HLEN + bytes);
+	bool has_xdp = HAS_BPF && library_xdp_is_attached(nics[nic]); /* which gets a page, as from real drivers */
+	unsigned int ahead = (has_xdp ? XDP_PACKET_HEADROOM : NET_SKB_PAD) + NET_IP_ALIGN;
+	unsigned int room = max_t(unsigned int, SKB_HEAD_ALIGN(ahead + ETH_HLEN + bytes), has_xdp ? PAGE_SIZE : 0);
 	struct sk_buff *skb = room <= PAGE_FRAG_CACHE_MAX_SIZE ? build_skb(netdev_alloc_frag(room), room)
 							       : alloc_skb(ahead + ETH_HLEN + bytes, GFP_ATOMIC);
 
@@ -160,6 +162,8 @@ static void pass_up(struct sk_buff *skb)
 	device->stats.rx_packets++;
 	device->stats.rx_bytes += skb->len;
 	skb->protocol = eth_type_trans(skb, device);
+	if (HAS_BPF && !library_xdp_passes(skb))
+		return;
 	if (skb->ip_summed == CHECKSUM_COMPLETE) { /* so UDP refuses a bad one now, and not when it is read */
 		skb->csum = csum_partial(skb->data, skb->len, 0);
 		skb->csum_complete_sw = 1;
@@ -239,6 +243,7 @@ static const struct net_device_ops operations = {
 	.ndo_features_check = check_features,
 	.ndo_get_stats64 = get_counts,
 	.ndo_set_mac_address = eth_mac_addr,
+	.ndo_bpf = HAS_BPF ? library_xdp_command : NULL,
 };
 
 static const struct ethtool_ops tool_operations = {
@@ -257,6 +262,8 @@ static void __init add_nic(unsigned int index)
 	device->flags |= IFF_NOARP;
 	device->mtu = device->max_mtu = library.mtu;
 	device->features = NETIF_F_SG | NETIF_F_HW_CSUM | NETIF_F_RXCSUM;
+	if (HAS_BPF)
+		device->xdp_features = NETDEV_XDP_ACT_BASIC | NETDEV_XDP_ACT_REDIRECT;
 	if (library.segmentation_offload) {
 		device->hw_features = NETIF_F_TSO | NETIF_F_TSO6 | NETIF_F_TSO_ECN;
 		device->features |= device->hw_features;

@@ -26,6 +26,10 @@ SECTIONS
 	.hash : { *(.hash) }
 	.gnu.hash : { *(.gnu.hash) }
 
+	BTF
+#undef BTF /* which RO_DATA() would give to each host */
+#define BTF
+
 	/* Hosts share every page before the first that is relocated. Of these, only the symbol table's last is. */
 	.constants : {
 		*(__ksymtab_strings)

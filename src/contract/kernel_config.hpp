@@ -38,6 +38,7 @@ struct KernelConfig {
   bool receive_offload;
   bool notes_payloads;    // false on a host that crashes, and in tests that compare with plain copies
   bool packs_boot_pages;  // likewise, and for a debugger, which reads the real process's memory
+  bool has_bpf;
 };
 
 namespace block {

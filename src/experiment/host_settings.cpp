@@ -173,6 +173,11 @@ HostSettings read_one_kind(const Layers& section, const Topology& topology, Link
           "true, and have the programs connect over IPv6.");
     }
     if (settings.cpu.is_counted()) {
+      if (settings.kernel->recipe.has_bpf()) {
+        section.within("linux")["bpf"].fail(
+            "cannot be true with host.cpu: counted, since the instructions of BPF programs are not "
+            "counted.\nRemove one of them.");
+      }
       settings.kernel->recipe.config["CONFIG_LIBRARY_COUNTED"] = "y";
       // The first connect() fills this table with random numbers, which at its usual size takes 0.8 ms.
       settings.kernel->recipe.config.try_emplace("CONFIG_INET_TABLE_PERTURB_ORDER", "8");

@@ -147,9 +147,11 @@ KernelRecipe read_recipe(const Layers& section, const Path& folder) {
     for (const Setting& option : layer.entries()) {
       if (!is_name(option.key(), "_")) option.fail("is no option of Linux's.\nWrite it like CONFIG_HZ_250.");
       const std::string name = (option.key().starts_with("CONFIG_") ? "" : "CONFIG_") + option.key();
+      if (name == kBpfOption) option.fail("is not set by hand.\nUse host.linux.bpf.");
       if (option) recipe.config[name] = option.text();
     }
   }
+  if (section["bpf"].or_default("false").boolean()) recipe.config[kBpfOption] = "y";
   for (const Setting& layer : section.within("parameters").maps) {
     for (const Setting& module : layer.entries()) {
       for (const Setting& parameter : module.entries()) {
@@ -186,7 +188,7 @@ uint64_t LinkDemand::bytes_in(Duration time, uint64_t least, uint64_t most) cons
 
 LinuxSettings read_linux_settings(const Layers& section, const LinkDemand& demand, const Path& folder) {
   section.allow_keys(
-      {"sysctl", "modules", "parameters", "qdisc", "offloads", "interrupt_delay", "source", "config"});
+      {"sysctl", "modules", "parameters", "qdisc", "offloads", "interrupt_delay", "source", "config", "bpf"});
   const Setting delay = section["interrupt_delay"].or_default("8us");
   if (delay.duration() > 1s) delay.fail("is {}, but must be at most 1s.\nCheck its unit.", delay.text());
   const KernelRecipe recipe = read_recipe(section, folder);

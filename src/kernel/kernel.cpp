@@ -42,6 +42,15 @@ std::string replaced(std::string text, const std::string& from, const std::strin
   return text;
 }
 
+Path kept_copy(const Path& file, std::vector<std::string> changes) {
+  const Path copy = file.parent_path() / ".changed" / file.filename();
+  fs::create_directory(copy.parent_path());
+  changes.insert(changes.begin(), {"objcopy", file, copy});
+  const ToolResult result = run_tool(changes);
+  if (!result.succeeded) throw Error("cannot copy {}:\n{}", file.string(), result.output);
+  return keep_result(copy);
+}
+
 class ModuleChooser {
  public:
   explicit ModuleChooser(const KernelTree& tree)
@@ -95,15 +104,6 @@ class ModuleChooser {
   static std::string text_after(const Bytes& bytes, const std::string& mark) {
     const size_t at = bytes.find(mark);
     return at == bytes.npos ? "" : bytes.c_str() + at + mark.size();
-  }
-
-  static Path kept_copy(const Path& file, std::vector<std::string> changes) {
-    const Path copy = file.parent_path() / ".changed" / file.filename();
-    fs::create_directory(copy.parent_path());
-    changes.insert(changes.begin(), {"objcopy", file, copy});
-    const ToolResult result = run_tool(changes);
-    if (!result.succeeded) throw Error("cannot copy {}:\n{}", file.string(), result.output);
-    return keep_result(copy);
   }
 
   // The user's folder stays clean. A module may use the symbols of those listed before it.
@@ -178,7 +178,9 @@ BuiltKernel build_kernel(const KernelRecipe& recipe) {
   ModuleChooser modules(tree);
   for (const std::string& module : recipe.modules)
     module.starts_with('/') ? modules.add_folder(module) : modules.add_by_name(module);
-  return {keep_result(objects_of(tree.folder) / "vmlinux"), modules.chosen()};
+  const Path image = objects_of(tree.folder) / "vmlinux";
+  // With BPF it has debug information only for pahole's sake, which would make it ten times as large.
+  return {recipe.has_bpf() ? kept_copy(image, {"--strip-debug"}) : keep_result(image), modules.chosen()};
 }
 
 // Linux would only mention in its log that it ignores one.

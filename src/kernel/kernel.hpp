@@ -9,11 +9,16 @@
 
 namespace slowlight {
 
+// In a recipe's `config`, it brings the options of linux-port/bpf/config with it.
+inline constexpr const char* kBpfOption = "CONFIG_LIBRARY_BPF";
+
 struct KernelRecipe {
   std::string source;                         // a tree or an archive of the user's; empty for Debian's
   std::map<std::string, std::string> config;  // over the port's own, each with its CONFIG_
   std::vector<std::string> modules;           // a name of Linux's, or an absolute folder
   std::map<std::string, std::map<std::string, std::string>> parameters;  // by module
+
+  bool has_bpf() const { return config.contains(kBpfOption); }
 
   void serialize(auto& archive) { archive(source, config, modules, parameters); }
 };

@@ -35,6 +35,17 @@ void require_tools() {
   }
 }
 
+void require_tools_for_bpf() {
+  if (run_tool(
+          {"sh", "-c",
+           "pahole --version && gzip --version && gcc -E -include libelf.h -include zlib.h -x c /dev/null"})
+          .succeeded)
+    return;
+  throw InputError(
+      "host.linux.bpf needs pahole, gzip, and the headers of libelf and zlib, to describe Linux's types.\n"
+      "On Debian: sudo apt-get install --no-install-recommends pahole gzip libelf-dev zlib1g-dev");
+}
+
 // Half of the source is left out, which no network stack can need.
 Path unpacked(const Path& archive) {
   const Path place = kernel_cache("sources") / content_name(read_file(archive));
@@ -98,6 +109,7 @@ KernelTree build_tree(const KernelRecipe& recipe) {
         kDebianSource, kRemedy);
   }
   require_tools();
+  if (recipe.has_bpf()) require_tools_for_bpf();
   const Path given = recipe.source.empty() ? kDebianSource : recipe.source;
   const Path source = is_directory(given) ? given : unpacked(given);
   if (!exists(source / "Kconfig") || !exists(source / "net/ipv4"))
@@ -106,6 +118,7 @@ KernelTree build_tree(const KernelRecipe& recipe) {
 
   const Path port = port_folder();
   std::string config = read_file(port / "config");
+  if (recipe.has_bpf()) config += read_file(port / "bpf/config");
   for (const auto& [name, value] : recipe.config) config += fmt::format("{}={}\n", name, value);
   std::string inputs = source.string() + config + SLOWLIGHT_VERSION +
                        run_tool({"sh", "-c", "gcc --version; ld --version"}).output;

@@ -19,6 +19,7 @@ CANNOT_RUN = {
     r"^make (test|lint)": "this test is a part of it",
     r"^make transport-dpdk": "it writes outside the test's folder; `make build-all` builds the same",
     r"^(make package|cmake --install)": "it writes outside the test's folder; see test_package.py",
+    r"examples/bpf": "it needs a kernel of its own; `make test-bpf` runs it",
     r"^sbatch ": "it needs Slurm",
     r"^(kubectl|docker) ": "it needs a container engine",
     r"bench/linux_papers.py homa": "it needs another project's source",

@@ -13,6 +13,9 @@ struct thread_struct {
 	void *arg;
 	struct library_call *call; /* that it is carrying out */
 	struct pt_regs regs;
+#ifdef CONFIG_LIBRARY_BPF
+	int own_descriptor_is_next; /* see bpf/descriptors.c */
+#endif
 };
 #define INIT_THREAD \
 	{ \

@@ -11,6 +11,7 @@
 
 #include <cerrno>
 #include <cstdint>
+#include <string_view>
 #include <utility>
 
 #include "base/time.hpp"
@@ -19,6 +20,8 @@
 #include "runtime/fd/buffers.hpp"
 
 namespace slowlight::runtime {
+
+struct Mapping;
 
 // Notified, beside the POLL* bits, just before a file is destroyed.
 inline constexpr uint32_t kFileClosed = 1 << 27;
@@ -110,6 +113,15 @@ class File {
 
   // `status` is zeroed. The default suits sockets, pipes and anonymous files.
   virtual void stat(struct stat& status);
+
+  // What /proc shows after "anon_inode:", if not its number.
+  virtual std::string_view anonymous_name() const { return {}; }
+
+  // Its number in the host's Linux, if it is a socket or a BPF object there.
+  virtual int kernel_descriptor() const { return -1; }
+
+  // mmap() asks this first, of a mapping that has no place yet. It may block, and make the mapping read-only.
+  virtual long admit(Mapping&, uint64_t /*bytes*/) { return 0; }
 
   // `offset` is a multiple of the page size. `shared_write`: the guest may store through a shared mapping.
   virtual long backing(uint64_t /*offset*/, bool /*shared_write*/, Backing&) { return -ENODEV; }

@@ -143,6 +143,12 @@ bool is_kernel_folder(const Node& folder) {
   return top->name == "proc" || top->name == "dev";
 }
 
+bool lies_in_builtin(const Node& node, std::string_view path) {
+  const Node* mount = &node;
+  while (mount && !mount->builtin) mount = mount->parent;
+  return mount && mount->builtin->path == path;
+}
+
 void note_kernel_file(std::string_view action, const Node& folder, std::string_view name) {
   if (!is_kernel_folder(folder)) return;
   char path[384];

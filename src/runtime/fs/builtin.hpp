@@ -71,6 +71,9 @@ void list_builtins(std::string_view path, Vector<char>& names, Vector<Listed>& e
 // Whether this folder is /proc or /dev, or is built in below them and not for scratch files.
 bool is_kernel_folder(const Node& folder);
 
+// Whether the nearest built-in folder, at or above this node, is the one at `path`.
+bool lies_in_builtin(const Node& node, std::string_view path);
+
 // Lists `name` in such a folder as unsupported, after `action`.
 void note_kernel_file(std::string_view action, const Node& folder, std::string_view name);
 

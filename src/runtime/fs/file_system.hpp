@@ -32,8 +32,8 @@ struct FileSystem {
 
 FileSystem& file_system();
 
-// After a crash, with no process left. A real host has both in memory: what programs have put in /tmp, /run
-// and /dev, and System V's segments.
+// After a crash, with no process left. A real host has both in memory: what programs have put in /tmp, /run,
+// /dev and /sys/fs/bpf, and System V's segments.
 void empty_temporary_folders();
 void remove_shared_segments();
 

@@ -34,11 +34,7 @@ bool has_huge_pages(uint32_t flags) {
 
 uint64_t free_huge_pages() { return all_huge_pages() - current.host->files->used_huge_pages; }
 
-bool holds_huge_pages(const Node& folder) {
-  const Node* mount = &folder;
-  while (mount && !mount->builtin) mount = mount->parent;
-  return mount && mount->builtin->path == kHugePageFolder;
-}
+bool holds_huge_pages(const Node& folder) { return lies_in_builtin(folder, kHugePageFolder); }
 
 std::span<const Builtin> huge_page_files() {
   return all_huge_pages() != 0 ? kHugePageFiles : std::span<const Builtin>();

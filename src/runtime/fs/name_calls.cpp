@@ -1,7 +1,9 @@
 // Calls that make, remove and move names.
 #include <cstdio>
 
+#include "runtime/bpf.hpp"
 #include "runtime/cyclic_id.hpp"
+#include "runtime/fs/builtin.hpp"
 #include "runtime/fs/file_system.hpp"
 #include "runtime/fs/folder_file.hpp"
 #include "runtime/fs/walk.hpp"
@@ -14,6 +16,11 @@ using Change = JournalRecord::Kind;
 bool is_folder(const Node* node) { return node != nullptr && node->type == NodeType::kFolder; }
 
 bool is_proper(std::string_view name) { return !name.empty() && name != "." && name != ".."; }
+
+bool are_on_one_mount(const Node& first, const Node& second) {
+  return first.zone == second.zone &&
+         lies_in_builtin(first, kBpfFolder) == lies_in_builtin(second, kBpfFolder);
+}
 
 // Returns 0 and the new node, or an error.
 long create(int fd, GuestString path, NodeType type, uint32_t mode, Node*& node) {
@@ -61,7 +68,7 @@ long sys_linkat(int from_fd, GuestString from_path, int to_fd, GuestString to_pa
   if (const long error = find_place(to_fd, to_path, AT_SYMLINK_NOFOLLOW, to)) return error;
   if (const long error = to.exists() ? -EEXIST : check_creatable(to)) return error;
   if (to.folder->zone == Zone::kWorking) note_unsupported("hard link in the working folder");
-  if (from.node == nullptr || from.node->zone != to.folder->zone) return -EXDEV;
+  if (from.node == nullptr || !are_on_one_mount(*from.node, *to.folder)) return -EXDEV;
   if (from.node->type != NodeType::kFile && !is_folder(from.node))
     note_unsupported("hard link to a special file");
   if (from.node->zone == Zone::kWorking || from.node->type != NodeType::kFile) return -EPERM;
@@ -101,7 +108,7 @@ long sys_unlinkat(int fd, GuestString path, int flags) {
 }
 
 long check_rename(const Place& from, const Place& to) {
-  if (from.folder->zone != to.folder->zone) return -EXDEV;
+  if (!are_on_one_mount(*from.folder, *to.folder)) return -EXDEV;
   if (is_reserved(from.folder, from.name) || is_reserved(to.folder, to.name)) return -EACCES;
   if (const long error = check_removable(from)) return error;
   if (const long error = to.exists() ? check_removable(to) : check_creatable(to)) return error;

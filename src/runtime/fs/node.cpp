@@ -177,6 +177,7 @@ void Node::release() {
   if (--references != 0) return;
   for (Node* marker : children) marker->release();  // only an empty folder can be removed
   arena().destroy(data);
+  if (pinned != nullptr) pinned->release();
   if (original != nullptr) {
     --original->further_names;
     original->release();

@@ -17,6 +17,7 @@
 namespace slowlight::runtime {
 
 struct Builtin;
+class File;
 struct Pipe;
 class UnixSocket;
 
@@ -122,6 +123,7 @@ struct Node {
   FileData* data = nullptr;  // of a written file
   Pipe* pipe = nullptr;
   UnixSocket* socket = nullptr;  // that is bound here
+  File* pinned = nullptr;        // a BPF object, which it holds
 };
 
 NodeType type_of(EntryKind kind);

@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "runtime/bpf.hpp"
 #include "runtime/fs/builtin.hpp"
 #include "runtime/fs/file_system.hpp"
 #include "runtime/fs/node_file.hpp"
@@ -95,8 +96,9 @@ FileSystem& file_system() {
 void empty_temporary_folders() {
   Node& root = *file_system().root;
   Node& devices = *root.child("dev");
+  Node* pins = has_bpf() ? root.child("sys")->child("fs")->child("bpf") : nullptr;
   for (Node* top : {root.known_child("tmp"), root.known_child("run"), devices.known_child("shm"),
-                    devices.known_child("hugepages")}) {
+                    devices.known_child("hugepages"), pins}) {
     if (top == nullptr) continue;
     for (size_t place = top->children.size(); place-- != 0;) {
       Node* at = top->children[place];

@@ -6,6 +6,7 @@
 
 #include <climits>
 
+#include "runtime/bpf.hpp"
 #include "runtime/fs/builtin.hpp"
 #include "runtime/fs/proc_folders.hpp"
 #include "runtime/fs/process_files.hpp"
@@ -72,6 +73,7 @@ long file_system_status(int fd, GuestString path, int flags, GuestPtr<struct sta
                   : place.file->is_socket()             ? SOCKFS_MAGIC
                   : place.file->kind == FileKind::kPipe ? PIPEFS_MAGIC
                                                         : ANON_INODE_FS_MAGIC;
+  if (place.node != nullptr && lies_in_builtin(*place.node, kBpfFolder)) status.f_type = BPF_FS_MAGIC;
   status.f_bsize = status.f_frsize = kPageBytes;
   status.f_blocks = status.f_files = status.f_ffree = kWrittenBytesMax / kPageBytes;
   status.f_bfree = status.f_bavail = (kWrittenBytesMax - current.host->files->written_bytes) / kPageBytes;
@@ -114,6 +116,8 @@ void print_destination(const Destination& destination, Printer& text) {
     return;
   }
   if (destination.file == nullptr) return;
+  if (const std::string_view name = destination.file->anonymous_name(); !name.empty())
+    return void(text << "anon_inode:" << name);
   struct stat status {};
   destination.file->stat(status);
   text << (S_ISSOCK(status.st_mode) ? "socket:[" : S_ISFIFO(status.st_mode) ? "pipe:[" : "anon_inode:[");

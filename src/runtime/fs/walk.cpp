@@ -165,8 +165,10 @@ long find_existing(int folder_fd, GuestString guest_path, int at_flags, Place& p
 long miss(const Place& place) {
   Node* marker = place.folder->known_child(place.name);
   if (marker != nullptr && std::exchange(marker->withheld, false)) marker->report_withheld(true);
-  // On Linux too, a process may have gone, and there may be no terminal or syslog.
-  if (parse_number(place.name) < 0 && place.name != "tty" && place.name != "log")
+  // On Linux too, a process may have gone, and there may be no terminal or syslog. Only Ubuntu has a
+  // version_signature, for which libbpf looks.
+  if (parse_number(place.name) < 0 && place.name != "tty" && place.name != "log" &&
+      place.name != "version_signature")
     note_kernel_file("file ", *place.folder, place.name);
   return -ENOENT;
 }

@@ -68,12 +68,13 @@ long place(uint64_t hint, uint64_t bytes, int flags) {
   return address != 0 ? (address + alignment - 1) & -alignment : -ENOMEM;
 }
 
-long find_file(int fd, const Mapping& mapping, FileRef& file) {
+long find_file(int fd, Mapping& mapping, uint64_t bytes, FileRef& file) {
   file = file_at(fd);
   if (!file || (file->flags & O_PATH)) return -EBADF;
   const bool stores = mapping.shared && (mapping.protection & PROT_WRITE);
   if (!file->readable() || (stores && !file->writable())) return -EACCES;
   if (file->kind == FileKind::kRegisters && !mapping.shared) return -EINVAL;
+  if (const long error = file->admit(mapping, bytes)) return error;
   Backing backing;
   if (const long error = file->backing(mapping.offset, stores, backing)) return error;
   struct stat status {};
@@ -101,7 +102,7 @@ long sys_mmap(uint64_t hint, uint64_t bytes, int protection, int flags, int fd, 
   Mapping mapping{.protection = protection & kAnyAccess, .shared = type != MAP_PRIVATE, .offset = offset};
   FileRef file;
   if (!(flags & MAP_ANONYMOUS)) {
-    if (const long error = find_file(fd, mapping, file)) return error;
+    if (const long error = find_file(fd, mapping, bytes, file)) return error;
     if (const long error = fit_to_huge_pages(node_of(file.get()), mapping, bytes, flags)) return error;
   }
   if (!file) {

@@ -12,6 +12,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "runtime/bpf.hpp"
 #include "runtime/cpu/fixed_cpu.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/sched/scheduler.hpp"
@@ -24,7 +25,7 @@ long sys_uname(GuestPtr<utsname> guest_names) {
   utsname names{};
   std::ranges::copy("Linux", names.sysname);
   std::ranges::copy((Text() << "h" << this_host().port->config.id).view(), names.nodename);
-  std::ranges::copy(kKernelRelease, names.release);
+  std::ranges::copy(has_bpf() ? kReleaseWithBpf : kKernelRelease, names.release);
   std::ranges::copy("#1 SMP Slowlight", names.version);
   std::ranges::copy("x86_64", names.machine);
   std::ranges::copy("(none)", names.domainname);

@@ -2,6 +2,7 @@
 #include "base/ids.hpp"
 #include "base/ipv6_addresses.hpp"
 #include "base/random.hpp"
+#include "runtime/bpf.hpp"
 #include "runtime/cpu/fixed_cpu.hpp"
 #include "runtime/fs/builtin.hpp"
 #include "runtime/fs/huge_pages.hpp"
@@ -172,6 +173,7 @@ void print_mounts(Printer& out) {
   out << "root / tmpfs ro 0 0\nexperiment " << kDeepWorkingFolder << " tmpfs rw 0 0\n";
   for (const char* path : {"/tmp", "/run", "/var", "/dev/shm"}) out << "tmpfs " << path << " tmpfs rw 0 0\n";
   if (config().huge_pages != 0) out << "hugetlbfs " << kHugePageFolder << " hugetlbfs rw,pagesize=2M 0 0\n";
+  if (has_bpf()) out << "bpf " << kBpfFolder << " bpf rw 0 0\n";
 }
 
 void print_users(Printer& out) {

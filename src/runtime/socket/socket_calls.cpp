@@ -1,6 +1,7 @@
 // The calls that make, name, connect and configure sockets.
 #include <netinet/in.h>
 
+#include "runtime/bpf.hpp"
 #include "runtime/fd/descriptors.hpp"
 #include "runtime/kernel.hpp"
 #include "runtime/network_stack.hpp"
@@ -14,6 +15,7 @@ namespace {
 constexpr int kTypeFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 
 long make_socket(int domain, int type, int protocol, File*& made) {
+  if (domain == AF_XDP) return make_xdp_socket(type, protocol, made);
   if (domain != AF_UNIX) return current.host->stack->make_socket(domain, type, protocol, made);
   Socket* socket = nullptr;
   const long error = make_unix_socket(type, protocol, socket);

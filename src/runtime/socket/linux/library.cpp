@@ -224,6 +224,10 @@ long Library::call_for_guest(long number, const CallWords& words, OwnMemory own,
   return call.result == kRestartWithoutHandler || call.result == kRestartBlock ? -EINTR : call.result;
 }
 
+Thread* Library::caller_of(library_call& call) {
+  return call.awaited == kInBackground ? nullptr : static_cast<ThreadCall&>(call).thread;
+}
+
 void Library::interrupt(library_call& call) {
   if (call.done || call.interrupted) return;
   auto& own = static_cast<ThreadCall&>(call);

@@ -70,6 +70,9 @@ class Library {
 
   void interrupt(library_call& call);
 
+  // Null for a call of the runtime's own.
+  static Thread* caller_of(library_call& call);
+
   // Never waits, and frees the descriptor when it is done.
   void close_in_background(KernelDescriptor& descriptor);
 

@@ -10,11 +10,23 @@
 namespace slowlight::runtime {
 namespace {
 
-constexpr Builtin kFolders[] = {{"/proc/net", NodeType::kFolder},
-                                {"/proc/sys/net", NodeType::kFolder},
-                                {"/sys/class/net", NodeType::kFolder},
-                                {"/sys/devices/virtual/net", NodeType::kFolder},
-                                {"/sys/module", NodeType::kFolder}};
+constexpr std::string_view kTypesFolder = "/sys/kernel/btf";
+
+long open_file(Node& node, int flags, FileRef& file);
+
+// Those from kFirstOfBpf on exist only with BPF.
+constexpr size_t kFirstOfBpf = 5;
+constexpr Builtin kListed[] = {{"/proc/net", NodeType::kFolder},
+                               {"/proc/sys/net", NodeType::kFolder},
+                               {"/sys/class/net", NodeType::kFolder},
+                               {"/sys/devices/virtual/net", NodeType::kFolder},
+                               {"/sys/module", NodeType::kFolder},
+                               {kTypesFolder, NodeType::kFolder},
+                               {.path = kBpfFolder, .type = NodeType::kFolder, .zone = Zone::kScratch},
+                               {.path = "/proc/config.gz", .open = open_file},
+                               fixed_file("/proc/self/ns/net", "")};  // `bpftool net` opens it
+
+std::span<const Builtin> listed() { return {kListed, has_bpf() ? std::size(kListed) : kFirstOfBpf}; }
 
 // With a final zero.
 class KernelPath {
@@ -28,8 +40,9 @@ class KernelPath {
 
 // The link `subsystem` would make the tree endless.
 bool is_kernels(std::string_view path) {
-  return !path.ends_with("/subsystem") && std::ranges::any_of(kFolders, [&](const Builtin& folder) {
-    return path.starts_with(folder.path) && (path == folder.path || path[folder.path.size()] == '/');
+  return !path.ends_with("/subsystem") && std::ranges::any_of(listed(), [&](const Builtin& folder) {
+    return folder.zone == Zone::kReadOnly && path.starts_with(folder.path) &&
+           (path == folder.path || path[folder.path.size()] == '/');
   });
 }
 
@@ -59,6 +72,8 @@ long open_file(Node& node, int flags, FileRef& file) {
   const KernelPath path(node.path(buffer));
   const long fd = library().call(__NR_openat, words_of(AT_FDCWD, path.get(), flags & O_ACCMODE));
   if (fd < 0) return fd;
+  if (std::string_view(path.get()).starts_with(kTypesFolder))  // libbpf reads as much as it says
+    node.size = library().call(__NR_lseek, words_of(fd, 0, SEEK_END));
   file = FileRef(new KernelFile(node, flags, static_cast<int>(fd)));
   return 0;
 }
@@ -69,7 +84,7 @@ constexpr Builtin kWritableFile{.open = open_file, .is_writable = true};
 
 }  // namespace
 
-std::span<const Builtin> LinuxStack::files() const { return kFolders; }
+std::span<const Builtin> LinuxStack::files() const { return listed(); }
 
 const Builtin* LinuxStack::find_file(std::string_view path) {
   if (!is_kernels(path)) return nullptr;

@@ -72,6 +72,8 @@ class LinuxSocket final : public File {
     return -ENODEV;
   }
 
+  int kernel_descriptor() const override { return descriptor_ ? descriptor_->fd : -1; }
+
   void linger() override {
     KernelDescriptor* closing = std::exchange(descriptor_, nullptr);
     library().call(__NR_close, words_of(closing->fd));

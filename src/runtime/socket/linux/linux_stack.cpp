@@ -40,8 +40,6 @@ constexpr KernelConfig::Write kSettingsIfPresent[] = {
     {"/proc/sys/net/sctp/addr_scope_policy", "2"},  // pairs 198.18.0.0/15 with 240.0.0.0/4, but not with lo
 };
 
-LinuxStack& own_stack() { return static_cast<LinuxStack&>(*current.host->stack); }
-
 void mount(const char* type, const char* folder) {
   set_up(__NR_mkdirat, AT_FDCWD, folder, 0755);
   set_up(__NR_mount, type, folder, type);
@@ -161,6 +159,8 @@ void load_module(const KernelConfig::Module& module) {
 
 }  // namespace
 
+LinuxStack& own_stack() { return static_cast<LinuxStack&>(*current.host->stack); }
+
 Library& library() { return own_stack().library; }
 
 LinuxStack::LinuxStack(nic::Nic& nic, const KernelConfig& config)
@@ -171,6 +171,7 @@ bool LinuxStack::holds_unsent() { return library.ask(&library_kernel::holds_unse
 // The host gets a new kernel, which boots in no time as the first one did.
 void LinuxStack::wipe() {
   nic::Nic& nic = card.nic();
+  for (const Umem& umem : umems) umem.file->release();
   arena().destroy(this);
   const long error = link::real_syscall(SYS_madvise, link::port().at(block::kKernel.offset),
                                         block::kKernel.bytes, MADV_REMOVE);
@@ -198,6 +199,7 @@ void start_linux_stack(nic::Nic& nic, const KernelConfig& config) {
                       << "in host.linux.parameters. See its dmesg")
                   .view());
   }
+  if (config.has_bpf) start_bpf();
   mount("proc", "/proc");
   mount("sysfs", "/sys");
   for (const KernelConfig::Write& setting : kServerSettings) write_setting(setting);

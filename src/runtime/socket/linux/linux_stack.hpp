@@ -2,6 +2,7 @@
 // the kernel each call on one of its sockets, untouched.
 #pragma once
 
+#include "runtime/bpf.hpp"
 #include "runtime/network_stack.hpp"
 #include "runtime/socket/linux/card.hpp"
 
@@ -26,6 +27,11 @@ struct LinuxStack final : NetworkStack {
 
   Library library;
   Card card;
+  int stand_in_descriptor = -1;  // with BPF: the kernel's, for any file that it does not have
+  Vector<Umem> umems{arena()};
 };
+
+// Of the running host, whose stack must be Linux's.
+LinuxStack& own_stack();
 
 }  // namespace slowlight::runtime
