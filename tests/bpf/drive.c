@@ -99,6 +99,7 @@ static void attach(const char* hook, const char* job) {
   object = bpf_object__open("programs.bpf.o");
   CHECK(object && bpf_object__load(object) == 0);
   CHECK(bpf_map_update_elem(map("stages"), &kZero, &(int){program("xdp", "stage")}, 0) == 0);
+  CHECK(bpf_obj_pin(map("stages"), "/sys/fs/bpf/stages") == 0);  // or Linux empties it when this ends
   if (strcmp(hook, "xdp") == 0 || strcmp(hook, "generic") == 0) {
     const int mode = *hook == 'x' ? XDP_FLAGS_DRV_MODE : XDP_FLAGS_SKB_MODE;
     CHECK(bpf_xdp_attach(device, program("xdp", job), mode, NULL) == 0);
