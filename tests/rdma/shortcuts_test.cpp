@@ -143,6 +143,10 @@ TEST_P(Shortcuts, change_nothing_when_sprayed_with_loss_reordering_and_trimming)
   check({.transport = &nscc_transport, .loss_permille = 5, .trim_permille = 20, .jitter = 2us});
 }
 
+TEST_P(Shortcuts, change_nothing_in_order_with_room_for_telemetry) {
+  check({.transport = &hpcc_transport, .loss_permille = 2});
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Shortcuts, testing::Range(1, 5));
 
 }  // namespace

@@ -54,6 +54,15 @@ def test_a_law_that_was_idle_sees_what_it_would_have(lab, seed):
     assert_alike(quick, lab.run(settings, env=GENERAL))
 
 
+@pytest.mark.parametrize("transport", ["hpcc", "swift"])
+@pytest.mark.parametrize("seed", range(FIRST, LAST + 1, 3))
+def test_usual_frames_with_telemetry_or_delays_are_read_alike(lab, seed, transport):
+    settings = drawn(3 * seed + 1)
+    settings["host"]["rdma"]["transport"] = transport
+    settings["switch"].update(ecn="off", telemetry=transport == "hpcc")
+    assert_alike(lab.run(settings), lab.run(settings, env=GENERAL))
+
+
 @pytest.mark.parametrize("seed", [FIRST, LAST])
 def test_an_only_nic_stops_for_its_hosts_answers(lab, seed):
     settings = drawn(seed)
