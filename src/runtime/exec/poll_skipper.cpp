@@ -62,7 +62,10 @@ void PollSkipper::consider(Thread& thread, const void* queue) {
   if (Rdma* rdma = this_host().rdma) rdma->begin_watch();
   awaits_call_ = !queue && &tries == &in_polling_;
   aim(thread, queue, queue ? 1 : (tries.failures - 1) % kVisitsMax + 1);
-  const bool keeps = (std::exchange(was_still_, false) && queue) || idles;
+  // Such a proof costs more, so a poller whose inputs never recur makes ever fewer.
+  const bool may_keep = std::exchange(was_still_, false) && queue;
+  const bool keeps =
+      idles || (may_keep && (++kept_in_vain_ <= kKeptInVainMax || std::has_single_bit(kept_in_vain_)));
   if (is_known) return begin_later_round(thread, keeps);
   begin_first_round(thread, (queue ? poll_failures_ : tries.failures) / (kVisitsMax + 1) % 2 == 0, keeps);
 }
@@ -139,9 +142,7 @@ bool PollSkipper::recalls(Thread& thread) {
   return round != nullptr;
 }
 
-// A loop whose inputs never recur keeps ever fewer.
 void PollSkipper::keep(const Thread& thread, int64_t fruitless_calls) {
-  if (++kept_in_vain_ > kKeptInVainMax && !std::has_single_bit(kept_in_vain_)) return;
   awaited_ = {};
   KnownRound* round = known_.add(thread, slopes_);
   if (!round) return;
