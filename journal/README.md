@@ -102,6 +102,8 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [The RDMA NIC runs in the worker](rdma-nic.md)
 - [A host's NICs run apart, and usual packets have no body](nics-run-apart.md)
 - [The NIC stands in for an idle law](idle-laws.md)
+- [RDMA on one core: pollers, short flows and the floors](rdma-on-one-core.md)
+- [Beside HPCC's ns-3 and Unison](beside-ns-3.md)
 - [The extended verbs](extended-verbs.md)
 - [DPDK drives an emulated PCI card](dpdk.md)
 - [RDMA transports as laws, and a researcher's own in a sandbox](own-rdma-transports.md)

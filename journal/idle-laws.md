@@ -80,3 +80,5 @@ This was the rule before the hook `refresh`.
 
 A law with `LAW_ROCE`, no `ack` hook and no window runs about 1.4 times as fast if it sets `send_idle_until`, since the NIC then needs no hook. A copy of `dcqcn.c` does so if it begins with `#define DCQCN_SEND_IDLES`.
 Its `send` then misses most packets. So it must not count or log them, and the rate must not depend on a new timer, on what is in flight, or on other flows. The digests with and without that line must be equal.
+
+[A hook for timers](rdma-on-one-core.md#copies-of-dcqcn) has since replaced that name.
