@@ -40,7 +40,7 @@ They now run in `refresh`, and a `send` that is added sees every packet. `review
 | A short way for usual extended packets and acknowledgements; `popcnt` and BMI | NSCC, HPCC and Swift 1.04 each. The guess had been 1.09. | Yes |
 | Huge pages for the worker's heap, by malloc's tunable | The narrow step 0.96, in runs one after the other | No |
 
-The last five that were kept were built together, and are told apart only by the cases that they touch.
+The last four that were kept were built together, and are told apart only by the cases that they touch.
 An all-to-all's 31 flows each wait for the same 31, and one node could join those. That was not built: it changes which of two equal times is named as the cause.
 
 GCC 12 crashed as it flattened the changed code. Turning off its cloning of functions helped for one version of the source only. One partition ends it, and takes 17 s longer.
