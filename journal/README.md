@@ -126,6 +126,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Several NICs on a host](several-nics.md)
 - [Setting up millions of flows](millions-of-flows.md)
 - [The serial work behind millions of flows](serial-results.md)
+- [What a large run spends after its last epoch](ends-of-runs.md)
 - [Lists of flows that are made as they are read](lists-made-as-read.md)
 - [The floor under fresh payloads](fresh-payloads.md)
 - [When hosts are cut by work, and the floor of small experiments](cuts-by-work.md)

@@ -64,3 +64,19 @@ and a tenth to store them. Creating and flushing all the hosts' folders took abo
 - **A cheaper handshake.** X25519 is a third of it, and OpenSSL's look-ups much of the rest. Only a handshake of our own would avoid those, and [we gave that up](encrypting-packets.md).
 - **Dialling neighbours on first use.** It would move the cost into the first windows, and save none.
 - Each worker still copies the runtime twice, which is 7% of a launch, and draws the gap before every flow of the run.
+
+## What stands between 2.4 and five times
+
+A profile of one restore of 256 workers, on four busy cores of an Intel machine, had 5.5 core-seconds:
+
+| Share | Step |
+|---|---|
+| 39% | TLS, of which X25519 is half |
+| About 8% | Allocation and strings, probably most of it OpenSSL's |
+| 7% | TCP's handshakes |
+| The rest | Hosts, the layout, page faults and waking |
+
+So if dialling cost nothing, 2.4 would become 5.2, and nothing less than keeping the connections reaches five. **That was not built.** Both ends must skip to the same frame of a stream that either may have left in the middle, whose peer may have changed its partition.
+It would save half a second of a recovery that takes six on one machine, and less on separate ones, where each has cores for its own handshakes. A key agreement without X25519 would gain a fifth, and give up forward secrecy.
+
+The same profile showed the coordinator asking every worker whether it could hold a copy of each part, at each checkpoint and each roll call. Workers that share one disk are no longer asked: its thread takes 0.04 s from a kill to the restore of 256, for 0.39. That grew with the square.

@@ -51,3 +51,25 @@ Later, segments were checked in the pass that reads the manifests, two listings 
 To be flat, a standby would have to keep its history as it follows, and a worker its list of segments.
 
 A joined file was read in preference to the single ones beside it, even if it was damaged, and writing it again gave the damage a new hash. It is now held to the hash in its name whenever it is read.
+
+## A takeover that reads nothing
+
+A standby now notes each manifest as it stores it, which costs it 80 bytes an epoch, and goes on from those notes. Its folder is read after the first commit. What mattered was to keep the old promise, that damage there is mended from the workers.
+
+| Option | Verdict |
+|---|---|
+| Check the epochs since the last checkpoints first | The restore may go further back, and its replay would then abort on damage. |
+| Check while it follows | Damage can come at any time after that. |
+| **Read afterwards, and let damage halt the coordinator** | Chosen. That is the path of a worker that joins with a longer history. Until the reading is over no results are derived, no standby is admitted, and the coordinator's end is not the run's. |
+
+The first version read the last manifest, and fell back to the folder if that was damaged. The folder then passed for one with a shorter history, as it always had. Two of 2,500 schedules showed it.
+A single attempt that was set aside, as after a recovery in the middle of a commit, no longer forces the slow way. Replaced epochs still do.
+
+| A takeover, s, on four shared cores | After 1,000 epochs | After 50,000 |
+|---|---|---|
+| From the notes | 0.45, 0.54 | 0.97 |
+| And with an outline of each packed block of manifests | 0.38, 0.48 | **0.43** |
+
+Finding the checkpoints, the incarnations and the pins had each unpacked every manifest. The heir has 50 MB just afterwards, against 22. The workers' copies and the folder are still read through once, beside the run.
+
+The simulation damages heirs' folders now: 420 takeovers in 3,000 schedules were halted and mended. **Its power cut at a takeover had tested nothing,** since it struck a clone in which all was synced. A standby that does not sync was found in schedule 2,840, and now in schedule 7.

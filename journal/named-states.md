@@ -31,3 +31,5 @@ seed 1065 went. The schedules with differing reruns meet its case, a conflict in
 
 The review hoped for 300 lines less, and `src/` is about 280 longer: the flags were short, and the states and two interfaces are not. A search of `cluster/` for repeated
 code and unused functions found four lines to delete. `Leader`, `Coordinator`, `Resumer` and `Worker` keep their enums and flags.
+
+A second reading of `RunCourse`, `Membership` and `Follower` found nothing to delete but a state's data or an interface that the simulations need. The takeover from a standby's notes went in as one condition in `RunCourse`, which both simulations then ran.

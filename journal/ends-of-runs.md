@@ -1,0 +1,64 @@
+# What a large run spends after its last epoch
+
+**Problem.** 65,536 hosts were to spend 6 s outside the epochs, and the whole training step 3 s from its last epoch to verified. The plan for both was that workers make their flows' rows, from records that describe themselves.
+
+Unless they say otherwise, the figures are of single runs on four cores of an Intel machine whose load was 40 to 110 on 32, with time stamps in the coordinator. `bench/run_ends.py` has the cases.
+
+## The rows hold nothing up
+
+| Case | Emulating a flow | Its row, at the coordinator | Epochs that waited for results |
+|---|---|---|---|
+| 10 million flows of 100 bytes | 26 µs of CPU | 1.0 µs of CPU, and 0.6 of wall time with the hosts' files | 0 of 57 |
+| The step's 4.65 million flows, made small | 47 µs of CPU | Up to 2 µs of CPU | 0 of 39 |
+
+On 32 quiet cores the smallest flows take [0.72 µs each](serial-results.md), and on many machines at least 1.5, since a round trip then limits the run. So the coordinator keeps up wherever we can run, though on one large machine only by a fifth or so.
+On those 32 cores the whole step took 0.9 s from its last epoch to its exit, and then 6.9 s in `verify`. **Rows from the workers could gain a part of that 0.9 s, and none of the rest, so they were not built.**
+They would also move the work from idle cores to those that every window waits for.
+
+One case does leave many rows to the end. A run that `stop` cuts short has a long flow that is still unfinished, and `flows.csv` is in the order of ids. That costs about 0.5 µs for each later flow, whoever has worked its row out.
+
+A record still needs its model's rules. Making it describe itself would add the ideal time and the waits to every completion, and free no code, since the folders of 13 models must still open.
+
+## Many hosts
+
+The end of 32,768 hosts, in seconds:
+
+| | Before | Now |
+|---|---|---|
+| The hosts' last files | 1.59 | 0.78 |
+| Looking for damage, the closing tables, and starting to flush | 0.49 | 0.81 |
+| Waiting for the disk | 7.34 | 1.03 |
+| From the last commit to the exit | 9.91 | 3.06 |
+
+- **`syncfs` waited for 8 GB of other users' pages.** That was probably most of the 7.5 to 11 s [measured earlier](serial-results.md#the-end-of-65536-hosts) too. The rule had gone by the number of files alone.
+  A bare program that makes 4,096 hosts' files needed 6.77 s for `syncfs` behind those pages, 0.13 s just afterwards, and 0.27 s to sync them one by one. So the whole file system is now synced if, and only if, little else is waiting.
+  Racing the two ways was not built: a thread cannot leave `syncfs`, and so would hold up the exit.
+- **The first of two `syncfs` ignored its error,** which Linux tells only once. Both now use one descriptor, which is open from the start, and after an error each file is synced by itself.
+- **Hosts took turns for their first write too,** so a run of four epochs made three quarters of the folders at its end, one at a time. The first row is the gain of making them at once.
+
+**The limit.** For 65,536 hosts the bare program takes 1.85 s for the folders, 3.9 core-seconds for three files in each, and 1.8 s for a `syncfs` with nothing else waiting. The folders and one file in three are now made beside the epochs,
+which leaves about 2.5 s on four cores. The end now takes 9.2 core-seconds for half as many hosts, when it must sync them one by one, so more cores still shorten it. Less needs fewer files.
+
+The set-up takes 1.65 s of one thread before any worker starts. Two thirds of it treat each host's `{index}` as a possible file name: filling in the arguments, looking each up, and pinning the miss. That was left alone, since those pins decide what a resumed run may read.
+
+## The step
+
+`verify` followed the sampled packets on one thread. The small step has 11,000 such rows, so the earlier profiles never saw it, and the whole one has about 12 million by proportion. The frames are now parsed on all cores, by the reader that the drop log had.
+With 15 million rows, `verify` took 2.4 and 2.1 s against 5.2 and 5.9, in turn. The one thread that is left has 0.94 s of that. The one that follows the job's flows has 1.1 s.
+
+| Also tried | Result |
+|---|---|
+| Eight digits at a time, in one word | No gain: 3.6 to 3.9 s of CPU against 3.5 to 3.7. Not kept. |
+| The collectives' tables are checked beside the job's links | About 0.1 s, by the profile |
+| The ledger's last reading runs beside the last results | 0.08 s for each 10 million flows, by the time stamps |
+| From 10 million flows on, a partial table of percentiles is made beside the next epochs | It was a tenth of the coordinator's CPU time, and by proportion takes 2 s at once with 100 million. Not timed alone. |
+
+The final percentiles still take 0.25 s for each 10 million flows, on one thread, since a mean's last bits follow the order that they leave.
+
+## A sweep of 2,000 tiny runs
+
+It has 186,005 files and folders, as in the release. They hold 0.28 GB, and take **0.79 GB** in blocks of 4 kB, against the aim of 0.7. A run takes 380 kB, of which 328 are the 82 files and folders that users read: 0.67 GB in all.
+The least ledger, of two folders and five files, brings that to 0.73. The rest is the launch's survey, which is 20 kB in each record and could be shared, and the report. So the aim needs fewer of the hosts' files.
+
+Starting it again took 27 s, with 41 s of CPU, since every run is audited anew for the report, at the lowest priority. Runs that are left to do begin after 4.2 s of CPU, which go to loading each combination and comparing it with its folder.
+**That is not at once.** A third of the time parses `experiment.yaml`, eight times for each run. Remembering the audits would hide damage that came later, and was not built.
