@@ -248,7 +248,9 @@ std::optional<WorkerId> CheckpointCopier::choose_holder(Part part, WorkerId sour
 
   // A spare is better than another run's worker, since it would also restore the copy. The draw spreads a
   // sweep's copies over its pool.
-  const WorkerId best = std::ranges::max(pool_.ids(), {}, [&](WorkerId worker) {
+  // Asking each of a thousand local workers, for each of their parts, would take seconds.
+  const bool are_alike = pool_.has_one_disk() && spread.distance_to(machine(source)) == kSameDisk;
+  const WorkerId best = are_alike ? source : std::ranges::max(pool_.ids(), {}, [&](WorkerId worker) {
     return std::tuple(gain(worker), !failed_.contains(worker),
                       across.end() - std::ranges::find(across, worker), is_at_work(worker),
                       workers_.members().contains(worker), mix(run_, worker, part.second));

@@ -28,6 +28,7 @@ void WorkerPool::on_message(WorkerId worker, Message message) {
       known->second.borrower->on_message(worker, std::move(message));
     }
   } else if (auto* hello = std::get_if<message::Hello>(&message.body)) {
+    disks_.insert(hello->machine.disk);
     workers_[worker].machine = std::move(hello->machine);
     if (reign_) send(worker, {.body = *reign_});
     send(worker, {.body = message::Heartbeat{failure_timeout_}});
@@ -55,7 +56,9 @@ void WorkerPool::on_heard(WorkerId worker) {
 
 void WorkerPool::on_closed(WorkerId worker, const std::string& cause) {
   const auto lost = workers_.extract(worker);
-  if (lost && lost.mapped().borrower) lost.mapped().borrower->on_lost(worker, cause, lost.mapped().silence);
+  if (!lost) return;
+  disks_.erase(disks_.find(lost.mapped().machine.disk));
+  if (lost.mapped().borrower) lost.mapped().borrower->on_lost(worker, cause, lost.mapped().silence);
 }
 
 void WorkerPool::tick(WallDuration elapsed) {
@@ -127,7 +130,7 @@ void WorkerPool::dismiss_if_due(WorkerId worker) {
   const Member& member = workers_.at(worker);
   if (!member.has_given_notice || member.borrower || is_needed(worker)) return;
   const message::Dismiss dismiss{member.has_handed_on};
-  workers_.erase(worker);
+  disks_.erase(disks_.find(workers_.extract(worker).mapped().machine.disk));
   send(worker, {.body = dismiss});
 }
 

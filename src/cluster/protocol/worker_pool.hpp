@@ -84,6 +84,7 @@ class WorkerPool {
   bool has(WorkerId worker) const { return workers_.contains(worker); }
   bool is_staying(WorkerId worker) const { return has(worker) && !workers_.at(worker).has_given_notice; }
   std::vector<WorkerId> ids() const;
+  bool has_one_disk() const { return !disks_.empty() && *disks_.begin() == *disks_.rbegin(); }
   size_t size() const { return workers_.size(); }
   std::vector<MachineInfo> machines() const;
 
@@ -136,7 +137,8 @@ class WorkerPool {
   WallDuration failure_timeout_;
   WallDuration since_heartbeat_{};
   std::map<WorkerId, Member> workers_;
-  std::set<Borrower*> runs_;  // that hear depots
+  std::multiset<DiskId> disks_;  // one for each of those
+  std::set<Borrower*> runs_;     // that hear depots
   std::set<const DiskReader*> readers_;
   const PoolWarden* warden_ = nullptr;
   std::optional<RunId> named_run_;
