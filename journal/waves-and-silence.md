@@ -86,3 +86,20 @@ The copies that a lost machine held are made again from the moment of its loss. 
 
 A worker that was left out as unfit is tried again after ten timeouts, and four times as long each further time, or as soon as more workers make its share smaller.
 Failures of different work abort a run only after 12, and two for each worker.
+
+Later the parts in which this work lies were timed by themselves: 8 ms of `fattree-320.yaml` on four workers with state folders of their own, side by side with the release on the same four cores, twice.
+
+| Seconds of CPU | abcc1e7c | Now |
+|---|---|---|
+| The coordinator | 0.58, 0.64 | 0.61, 0.63 |
+| The workers' threads that store, copy and talk to it | 0.94, 1.05 | 0.81, 0.94 |
+| Checkpoints' pauses, on all four | 0.8, 1.4 | 0.8, 1.3 |
+| The whole run | 31, 36 | 35, 49 |
+
+So those parts have not grown, where 2% would be 0.6 s. The whole differs in the partitions' threads, which spin while they wait, on cores that two runs and others shared. Its wall time was 17.3 and 23.7 s against 16.9 and 23.2.
+Above 64 workers there are more copies, and that was not timed.
+
+## Losing a worker that sits out
+
+It still costs a recovery, though it holds no state. To ride that out, the coordinator would have to commit epochs that lack its segment, name another keeper within an incarnation, and have the team's carrier survive a dead peer,
+also in a shift. Each of those is an invariant that commits rest on, and the gain is one recovery of 2 to 4 s for each such loss. It was not built.
