@@ -15,7 +15,10 @@ On 32 quiet cores the smallest flows take [0.72 µs each](serial-results.md), an
 On those 32 cores the whole step took 0.9 s from its last epoch to its exit, and then 6.9 s in `verify`. **Rows from the workers could gain a part of that 0.9 s, and none of the rest, so they were not built.**
 They would also move the work from idle cores to those that every window waits for.
 
+`bench/many_flows.py 50 --whole` played 50 million flows to their end in 413 s, and verified them in 11 s more. The coordinator had 0.70 GB at most, and the run about 8 GB of disk, which is why 100 million were not played.
+
 One case does leave many rows to the end. A run that `stop` cuts short has a long flow that is still unfinished, and `flows.csv` is in the order of ids. That costs about 0.5 µs for each later flow, whoever has worked its row out.
+The step's first 25 ms spend 2.5 s of 12.8 at their end on 32 quiet cores, probably on the flows that never began.
 
 A record still needs its model's rules. Making it describe itself would add the ideal time and the waits to every completion, and free no code, since the folders of 13 models must still open.
 
