@@ -28,7 +28,7 @@ CANNOT_RUN = {
         "it strikes by wall time, when a small run may be over",
     r"bench/(pool|auto_workers)": "it needs a pool of machines",
     r"bench/coordinator": "it reads a run that is under way, when a small one may be over",
-    r"bench/(hot_spots|plan_accuracy)": "it fixes its own sizes, which take minutes",
+    r"bench/(hot_spots|plan_accuracy|run_ends)": "it fixes its own sizes, which take minutes",
 }
 
 # The rest run after these changes, in this order.
