@@ -38,12 +38,21 @@ struct EpochOrder {
 // Why the run ended with this epoch. All partitions say the same.
 enum class Ending : uint8_t { kNone, kStop, kFlowsReported, kProgramsExited, kGuestFailed };
 
+// When a partition opened a window, had computed it, and had sent its part of the round. In seconds from the
+// epoch's first, by its own clock.
+struct Lap {
+  float opened_s = 0, computed_s = 0, sent_s = 0;
+
+  void serialize(auto& archive) { archive(opened_s, computed_s, sent_s); }
+};
+
 // Where one partition's wall time went. See dilation.hpp for what is made of it.
 struct EpochCosts {
   double wall_s = 0;        // since the previous epoch ended
   double compute_s = 0;     // running its elements
   double critical_s = 0;    // the sum, over the windows, of the longest compute of any partition
   double exchange_s = 0;    // sending, and waiting for the others
+  double sending_s = 0;     // the first of those two
   double pacing_s = 0;      // holding the dilation
   double checkpoint_s = 0;  // taking one, if it did
   double move_s = 0;        // handing elements over afterwards; zero if it did not
@@ -62,11 +71,14 @@ struct EpochCosts {
   bool parks_bodies = false;     // chosen at start-up
   std::vector<float> element_s;  // compute for each of its elements, in their order
   std::vector<float> awaited_s;  // by partition: in the rounds in which this one waited for it last
+  std::vector<Lap> laps;         // of its first windows, up to kLapsMax
+
+  static constexpr size_t kLapsMax = 256;
 
   void serialize(auto& archive) {
     archive(wall_s, compute_s, critical_s, exchange_s, pacing_s, checkpoint_s, latency_s, longest_s, on_pace);
     archive(windows, frames_sent, bytes_sent, bytes_received, packets, memory_bytes, shape, element_s, busy);
-    archive(is_raised, parks_bodies, move_s, awaited_s);
+    archive(is_raised, parks_bodies, move_s, awaited_s, sending_s, laps);
   }
 };
 

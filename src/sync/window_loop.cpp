@@ -105,6 +105,15 @@ void WindowLoop::judge_gait(const RunningWindow& window) {
   gait_.on_window(window, window.total, counts ? std::optional(took) : std::nullopt);
 }
 
+void WindowLoop::note_sent(const RunningWindow& window, EpochCosts& costs) {
+  const auto now = transport::WallClock::now();
+  costs.sending_s += to_seconds(now - window.computed_at);
+  if (costs.laps.empty()) first_opened_at_ = window.opened_at;
+  const auto since = [this](auto time) { return static_cast<float>(to_seconds(time - first_opened_at_)); };
+  if (costs.laps.size() < EpochCosts::kLapsMax)
+    costs.laps.push_back({since(window.opened_at), since(window.computed_at), since(now)});
+}
+
 void WindowLoop::close(const RunningWindow& window, EpochResult& result) {
   synchronizer_.on_total(window.total);
   EpochCosts& costs = result.costs;
@@ -164,6 +173,7 @@ void WindowLoop::run_together(const pacing::Pacer& pacer, SkewRecord& skew, Epoc
 
     if (forms_) forms_->send_census();
     driver_.post_round(window, engine_);
+    note_sent(window, result.costs);
     if (has_rest) compute_rest(window);
     if (goals.ahead) work_ahead(window, *goals.ahead);
     untold_time_ = window.overlap_time;

@@ -51,6 +51,7 @@ class WindowLoop {
   void work_ahead(RunningWindow& window, VirtualTime goal);
   void note_computed(RunningWindow& window, VirtualTime reached, const pacing::Pacer& pacer) const;
   void judge_gait(const RunningWindow& window);
+  void note_sent(const RunningWindow& window, EpochCosts& costs);
   void close(const RunningWindow& window, EpochResult& result);
 
   void run_together(const pacing::Pacer& pacer, SkewRecord& skew, EpochResult& result);
@@ -69,6 +70,7 @@ class WindowLoop {
   window::Gait gait_;
   VirtualTime next_ = kNever;                     // as published when the last window had ended
   transport::WallClock::duration untold_time_{};  // computed since the last share, so it counts in the next
+  transport::WallClock::time_point first_opened_at_;  // of the epoch's windows
   uint64_t overlaps_ = 0, slices_ = 0;
   window::Synchronizer synchronizer_;
   std::unique_ptr<FormKeeper> forms_;  // null unless the plan changes_form()
