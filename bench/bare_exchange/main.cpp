@@ -10,6 +10,8 @@
 //   SHAPE     all (to all), grid2 or grid3 (one hop for each dimension), star, or tree (of three hops)
 //   BYTES     what a machine has for all others together. In a grid, bytes that are passed on count again.
 //   WAIT      spin or sleep
+//   WORK_US   of a usual core, before each exchange; all cores share it (burst.hpp). Such a case runs for 5
+//   s.
 #include <arpa/inet.h>
 #include <fmt/core.h>
 #include <netinet/tcp.h>
@@ -21,6 +23,7 @@
 #include <fstream>
 #include <map>
 #include <numeric>
+#include <optional>
 #include <set>
 #include <span>
 #include <sstream>
@@ -30,6 +33,7 @@
 #include "base/error.hpp"
 #include "base/fd.hpp"
 #include "base/time.hpp"
+#include "burst.hpp"
 
 namespace slowlight {
 namespace {
@@ -263,12 +267,14 @@ void Machine::run(const std::string& text) {
   spins_ = test.wait == "spin";
   datagram_bytes_ = test.protocol == "tcp" ? 0 : std::stoul(test.protocol.substr(3));
   const std::vector<Step> steps = steps_of(test, rank_);
+  std::optional<Burst> burst;
+  if (test.work_us > 0) burst.emplace(spins_);
   std::vector<double> took_us;
   const auto time_rounds = [&](int rounds) {
     took_us.clear();
     for (int round = 0; round < rounds; ++round) {
       const auto start = Clock::now();
-      while (Clock::now() - start < test.work_us * 1us) continue;
+      if (burst) burst->run(test.work_us);
       for (const Step& step : steps) datagram_bytes_ > 0 ? by_udp(step) : by_tcp(step);
       took_us.push_back((Clock::now() - start) / 1.0us);
     }
@@ -277,8 +283,8 @@ void Machine::run(const std::string& text) {
   };
   constexpr int kTrialRounds = 20;
   time_rounds(kTrialRounds);
-  const double mean_us = time_rounds(
-      agree(test.machines, std::max(kTrialRounds, static_cast<int>(1e6 / time_rounds(kTrialRounds)))));
+  const int rounds = static_cast<int>((burst ? 5e6 : 1e6) / time_rounds(kTrialRounds));
+  const double mean_us = time_rounds(agree(test.machines, std::max(kTrialRounds, rounds)));
   if (rank_ != 0) return;
   fmt::print("{:<36} mean {:6.0f} us, median {:6.0f}, 99th percentile {:6.0f}\n", text, mean_us,
              took_us[took_us.size() / 2], took_us[took_us.size() * 99 / 100]);

@@ -6,11 +6,14 @@
 
 namespace slowlight {
 
-// The upper of two. There is at least one value.
-inline double median(std::vector<double> values) {
-  const auto middle = values.begin() + values.size() / 2;
-  std::ranges::nth_element(values, middle);
-  return *middle;
+// The value that has this share of all below it, which is less than 1. There is at least one value.
+inline double quantile(std::vector<double> values, double share) {
+  const auto place = values.begin() + static_cast<ptrdiff_t>(share * static_cast<double>(values.size()));
+  std::ranges::nth_element(values, place);
+  return *place;
 }
+
+// The upper of two.
+inline double median(std::vector<double> values) { return quantile(std::move(values), 0.5); }
 
 }  // namespace slowlight

@@ -73,6 +73,18 @@ struct EpochCosts {
   std::vector<float> awaited_s;  // by partition: in the rounds in which this one waited for it last
   std::vector<Lap> laps;         // of its first windows, up to kLapsMax
 
+  // ---- What the coordinator adds.
+
+  // Sums over the windows: when half of the team, nine tenths and all had sent their parts of the round.
+  double half_s = 0, most_s = 0, last_s = 0;
+  double tail_s = 0;        // between the last two, in the windows in which this one was last
+  double late_start_s = 0;  // the part of that by which it had opened them late
+  double disk_s = 0;        // for which the epoch's order waited for earlier epochs to be stored
+  double robbed = 0;        // the time that its threads have lately lost, over the time that they ran
+  // When it had joined, was ready, ended this epoch, and had last stored a checkpoint and a copy of one. In
+  // the run's wall time.
+  double joined_s = 0, ready_s = 0, finished_s = 0, saved_s = 0, copied_s = 0;
+
   static constexpr size_t kLapsMax = 256;
 
   void serialize(auto& archive) {

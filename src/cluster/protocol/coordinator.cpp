@@ -39,7 +39,7 @@ Coordinator::Coordinator(Settings settings, History committed, Disk& ledger, Wor
 }
 
 Spent Coordinator::spent() const {
-  return {spent_.wall_s + to_seconds(executor_.now() - settings_.launched), spent_.setup_s,
+  return {wall_s(), spent_.setup_s,
           spent_.cpu_s + epochs_.workers_cpu_s() +
               (settings_.process_cpu_s ? settings_.process_cpu_s() : executor_.cpu_s())};
 }
@@ -92,15 +92,18 @@ void Coordinator::on_message(WorkerId worker, Message message) {
 
 void Coordinator::dispatch(WorkerId worker, PartitionId partition, Message& message) {
   CHECK(assignment_.incarnation() == incarnation_);
+  RunWorkers::Member& member = workers_.members().at(worker);
   if (const auto* heartbeat = std::get_if<message::Heartbeat>(&message.body)) {
-    workers_.members().at(worker).activity = heartbeat->activity;
+    member.activity = heartbeat->activity;
     if (heartbeat->activity == Activity::kWaiting && workers_.is_deadlocked()) {
       suspect("the workers all wait for each other, so a connection between them is dead", false,
               settings_.policy.failure_timeout);
     }
   } else if (std::holds_alternative<message::Ready>(message.body)) {
+    member.ready_s = wall_s();
     if (phase_ == Phase::kStarting && assignment_.on_ready()) on_ready();
   } else if (auto* finished = std::get_if<message::Finished>(&message.body)) {
+    member.finished_s = wall_s();
     if (assignment_.plays(partition)) assignment_.keep_exchange(finished->costs);
     if (!epochs_.on_finished(partition, std::move(*finished))) return;
     epochs_.conclude(spent(), recoveries());
@@ -114,6 +117,7 @@ void Coordinator::dispatch(WorkerId worker, PartitionId partition, Message& mess
   } else if (std::holds_alternative<message::Held>(message.body)) {
     commit_copier_.on_held();
   } else if (const auto* part = std::get_if<message::PartStored>(&message.body)) {
+    (part->part == partition ? member.saved_s : member.copied_s) = wall_s();
     // A cut may lie wider than is known: the mesh needs only one of each pair to take connections.
     if (!part->unreachable.empty() && workers_.may_be_cut())
       return on_trouble(worker, {message::Trouble::Kind::kUnreachable, part->problem, part->unreachable});
@@ -176,6 +180,7 @@ void Coordinator::take(WorkerId worker, uint32_t threads) {
 void Coordinator::enrol(WorkerId worker) {
   const MachineInfo& machine = pool_.machine(worker);
   workers_.add(worker, machine);
+  workers_.members().at(worker).joined_s = wall_s();
   if (moves_.chooses_size()) workers_.members().at(worker).merit = machine.threads * machine.speed;
   if (!pool_.is_staying(worker)) leavers_.on_notice(worker);
   gathering_.call_newcomer(incarnation_, worker);

@@ -115,6 +115,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   bool is_fenced(const Message& message) const {
     return message.incarnation != incarnation_ || phase_ >= Phase::kEnding;
   }
+  double wall_s() const { return spent_.wall_s + to_seconds(executor_.now() - settings_.launched); }
   bool may_advance() const { return !settings_.leader || settings_.leader->may_advance(); }
   // A sweep finds its runs other workers.
   bool awaits_return() const { return settings_.borrows && workers_.misses_any(); }

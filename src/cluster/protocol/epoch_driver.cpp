@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "sync/pacing/laps.hpp"
 
 namespace slowlight {
 namespace {
@@ -132,6 +133,20 @@ bool EpochDriver::on_finished(PartitionId partition, message::Finished finished)
   return --awaited_ == 0;
 }
 
+void EpochDriver::add_own_findings(std::span<EpochCosts> all) const {
+  pacing::note_finishes(all);
+  for (size_t partition = 0; partition < all.size(); ++partition) {
+    EpochCosts& part = all[partition];
+    for (const auto& [holdup, seconds] : holdups_) part.disk_s += seconds;
+    const auto found = run_.workers.members().find(run_.workers.assigned()[partition]);
+    if (found == run_.workers.members().end()) continue;
+    const RunWorkers::Member& member = found->second;
+    std::tie(part.robbed, part.joined_s, part.ready_s, part.finished_s, part.saved_s, part.copied_s) =
+        std::tie(member.machine.robbed, member.joined_s, member.ready_s, member.finished_s, member.saved_s,
+                 member.copied_s);
+  }
+}
+
 void EpochDriver::conclude(const Spent& spent, uint32_t recoveries) {
   const auto earlier = [](const supervisor::HostFailure& a, const supervisor::HostFailure& b) {
     return std::pair(a.time, a.host) < std::pair(b.time, b.host);
@@ -149,6 +164,7 @@ void EpochDriver::conclude(const Spent& spent, uint32_t recoveries) {
     for (const auto& [late, seconds] : awaited_s_) all.back().awaited_s[late] += seconds;
   }
   awaited_s_.clear();
+  add_own_findings(all);
   const placement::Team& team = run_.assignment.team();
   const std::vector<EpochCosts> costs = placement::costs_of(team, all);
   pacing::Diagnosis diagnosis = pacing::diagnose(costs, holdups_);

@@ -60,6 +60,7 @@ class EpochDriver {
   double workers_cpu_s() const { return workers_cpu_s_; }
 
  private:
+  void add_own_findings(std::span<EpochCosts> all) const;
   void name_slow_disk(const pacing::Diagnosis& diagnosis);
   bool is_replay_short() const;
   void learn_from(VirtualTime end, std::span<const EpochCosts> all, std::span<const EpochCosts> costs);

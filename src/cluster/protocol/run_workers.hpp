@@ -52,6 +52,7 @@ class RunWorkers {
     bool is_proven = false;                   // it had a partition at the last commit
     bool has_failed_to_copy = false;          // the last part of a checkpoint that it was told to
     bool is_too_small = false;  // its memory, under `--workers auto`; it comes after the shunned
+    double joined_s = 0, ready_s = 0, finished_s = 0, saved_s = 0, copied_s = 0;  // as in EpochCosts
     Exclusion exclusion;
     Process lineage;  // the first of those that were started in each other's place
   };

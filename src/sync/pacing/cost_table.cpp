@@ -14,6 +14,12 @@ constexpr std::array kSeconds = {&EpochCosts::wall_s,     &EpochCosts::compute_s
                                  &EpochCosts::latency_s};
 constexpr std::array kCounts = {&EpochCosts::windows, &EpochCosts::frames_sent, &EpochCosts::bytes_sent,
                                 &EpochCosts::bytes_received, &EpochCosts::memory_bytes};
+// And those after `packets`.
+constexpr std::array kDetails = {&EpochCosts::sending_s, &EpochCosts::move_s,  &EpochCosts::disk_s,
+                                 &EpochCosts::robbed,    &EpochCosts::half_s,  &EpochCosts::most_s,
+                                 &EpochCosts::last_s,    &EpochCosts::tail_s,  &EpochCosts::late_start_s,
+                                 &EpochCosts::joined_s,  &EpochCosts::ready_s, &EpochCosts::finished_s,
+                                 &EpochCosts::saved_s,   &EpochCosts::copied_s};
 
 }  // namespace
 
@@ -23,7 +29,10 @@ std::string cost_rows(uint64_t epoch, VirtualTime start, VirtualTime end, std::s
     rows += fmt::format("{},{},{},{},", epoch, to_ns(start), to_ns(end), &part - costs.data());
     for (const auto column : kSeconds) rows += fmt::format("{:.6f},", part.*column);
     for (const auto column : kCounts) rows += fmt::format("{},", part.*column);
-    rows += fmt::format("{},{:.3f}\n", part.shape, part.busy);
+    rows += fmt::format("{},{:.3f},{}", part.shape, part.busy, part.packets);
+    for (const auto column : kDetails)
+      rows += part.*column == 0 ? ",0" : fmt::format(",{:.4f}", part.*column);
+    rows += '\n';
   }
   return rows;
 }
@@ -40,8 +49,9 @@ std::vector<CostRow> parse_cost_table(std::string text) {
     fields >> row.epoch >> start_ns >> end_ns >> row.partition.number;
     for (const auto column : kSeconds) fields >> row.costs.*column;
     for (const auto column : kCounts) fields >> row.costs.*column;
-    if (!line.substr(0, line.rfind(' ')).ends_with(' ')) fields >> row.costs.shape;
-    fields >> row.costs.busy;
+    if (line.find("  ") == line.npos) fields >> row.costs.shape;
+    fields >> row.costs.busy >> row.costs.packets;
+    for (const auto column : kDetails) fields >> row.costs.*column;
     if (!fields) throw Error("row {} of {} is damaged", rows.size(), kCostTableName);
     row.start = time_from_ns(start_ns);
     row.end = time_from_ns(end_ns);
