@@ -16,7 +16,7 @@
 namespace slowlight {
 namespace {
 
-constexpr WallDuration kWatchesFor = 2s, kProbesFor = 500ms;
+constexpr WallDuration kWatchesFor = 2s;
 constexpr WallDuration kProbeEvery = 100ms, kFirstProbesEvery = 25ms;
 constexpr double kHurriedSeconds = 1;
 constexpr size_t kProbesMax = 4;

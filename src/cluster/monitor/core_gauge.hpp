@@ -17,6 +17,8 @@ namespace slowlight {
 
 class CoreGauge {
  public:
+  static constexpr WallDuration kProbesFor = 500ms;  // after each question
+
   struct Reading {
     double robbed = 0;  // the time that is likely to be lost, over the time that the threads run
     double watched_s = 0;

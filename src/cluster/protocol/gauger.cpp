@@ -11,6 +11,9 @@ constexpr double kFirstReadingSeconds = 0.35;
 constexpr size_t kGaugedMin = 3, kSiblingsMax = 64;
 // A probe takes time from the others on its machine, so there it goes on only while it finds something.
 constexpr double kRobbedToProbe = 0.1;
+// A lone machine's probe keeps its cores busy, so where many more sit out than work, they take turns.
+constexpr size_t kProbingMin = 32;
+constexpr WallDuration kTurn = 3s;
 
 }  // namespace
 
@@ -27,13 +30,16 @@ void Gauger::tick(Incarnation incarnation, WallDuration now, std::span<const Par
   due_ = now + kGaugeEvery;
   const bool skips = !std::exchange(has_been_settled_, is_settled);
   auto counts = workers_by_machine();
-  for (const auto& [id, member] : workers_.members()) {
+  const size_t idle = workers_.members().size() - std::min(team.size(), workers_.members().size());
+  const size_t turns = team.empty() ? 1 : std::max<size_t>(1, idle / std::max(team.size(), kProbingMin));
+  for (size_t place = now / kTurn; const auto& [id, member] : workers_.members()) {
     const size_t siblings = counts[member.machine.boot_id];
     const bool plays =
         member.partition && (team.empty() || std::ranges::binary_search(team, *member.partition));
-    const bool probes = !plays && (siblings == 1 || member.machine.robbed > kRobbedToProbe);
+    const bool probes =
+        !plays && (siblings == 1 ? place++ % turns == 0 : member.machine.robbed > kRobbedToProbe);
     if (siblings <= kSiblingsMax && (plays || probes))
-      pool_.send(id, {incarnation, message::Gauge{now, probes, plays && skips}});
+      pool_.send(id, {incarnation, message::Gauge{now, probes, plays && skips, probes && siblings == 1}});
   }
 }
 

@@ -57,7 +57,8 @@ struct Gauge {
   WallDuration asked{};
   bool probes = false;
   bool skips = false;  // the time since the last, in which the run's start or a shift has crowded its cores
-  void serialize(auto& archive) { archive(asked, probes, skips); }
+  bool warms = false;  // its cores meanwhile, as it would at work
+  void serialize(auto& archive) { archive(asked, probes, skips, warms); }
 };
 
 struct Gauged {

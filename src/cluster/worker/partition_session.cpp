@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/seconds.hpp"
 #include "cluster/monitor/machine_facts.hpp"
 #include "cluster/net/peer_service.hpp"
 #include "experiment/program_classes.hpp"
@@ -11,6 +12,9 @@
 
 namespace slowlight {
 namespace {
+
+// Longer than an epoch with its overtime. A run that stands still for longer spins no more.
+constexpr WallDuration kWarmBeyondBudget = 5s;
 
 // As far as the launch pinned them under the names that the experiment gives.
 std::vector<BlobId> programs_of(std::span<const HostId> hosts, const Experiment& experiment,
@@ -43,6 +47,11 @@ PartitionSession::PartitionSession(Surroundings surroundings, const Briefing& br
       thread_(surroundings_.io) {
   // While the checkpoint is fetched. What fails here fails again in build().
   thread_.run([this] { load_inputs(); }, [](const JobResult&) {});
+}
+
+bool PartitionSession::is_far() const {
+  return briefing_.machine_threads.at(self_) <
+         std::reduce(briefing_.threads.begin(), briefing_.threads.end());
 }
 
 void PartitionSession::load_inputs() {
@@ -109,6 +118,8 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
 
 void PartitionSession::run_epoch(const EpochOrder& order, PageStore* pages,
                                  std::shared_ptr<EpochResult> result, Done done) {
+  if (is_far() && order.dilation == 0 && (!run_->plan().sits_out() || shift_))
+    surroundings_.warmer.keep_for(from_seconds(order.wall_budget_s) + kWarmBeyondBudget);
   on_thread(
       [this, order, pages, result = std::move(result), shift = std::exchange(shift_, std::nullopt)] {
         *result = shift ? run_and_shift(order, pages, *shift) : run_->run_epoch(order, pages);
@@ -138,9 +149,7 @@ EpochResult PartitionSession::run_and_shift(const EpochOrder& order, PageStore* 
     }
     return inputs.traffic();
   };
-  const uint32_t all_threads = std::reduce(briefing_.threads.begin(), briefing_.threads.end());
-  const PartitionRun::Shift shift{std::move(placement), take_flows,
-                                  /*is_far=*/briefing_.machine_threads.at(self_) < all_threads};
+  const PartitionRun::Shift shift{std::move(placement), take_flows, is_far()};
   return run_->run_epoch(order, pages, &shift);
 }
 
@@ -225,6 +234,7 @@ void PartitionSession::close(std::function<void()> closed) {
       question.set_exception(std::make_exception_ptr(transport::Interrupted()));
     }
   }
+  surroundings_.warmer.keep_for(0s);
   links_->close();
   const auto end_run = [this] {
     run_.reset();

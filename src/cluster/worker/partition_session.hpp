@@ -7,6 +7,7 @@
 #include <map>
 #include <mutex>
 
+#include "cluster/monitor/core_warmer.hpp"
 #include "cluster/net/event_loop.hpp"
 #include "cluster/net/mesh_links.hpp"
 #include "cluster/protocol/worker.hpp"
@@ -28,6 +29,7 @@ class PartitionSession final : public Session {
     std::function<void(const Message&)> send;  // to the coordinator
     double& cpu_reported_s;                    // of the process and of its children that have ended
     PartitionInputs& inputs;
+    CoreWarmer& warmer;
   };
 
   PartitionSession(Surroundings surroundings, const Briefing& briefing, MeshLinks::Settings links);
@@ -48,6 +50,7 @@ class PartitionSession final : public Session {
 
  private:
   void on_thread(std::function<void()> work, Done done);
+  bool is_far() const;
   void load_inputs();
   void build(FetchedCheckpoint* checkpoint);
   EpochResult run_and_shift(const EpochOrder& order, PageStore* pages, placement::Placement placement);

@@ -8,6 +8,7 @@
 
 #include "base/system.hpp"
 #include "cluster/monitor/core_gauge.hpp"
+#include "cluster/monitor/core_warmer.hpp"
 #include "cluster/monitor/disk_watch.hpp"
 #include "cluster/monitor/machine_facts.hpp"
 #include "cluster/monitor/status.hpp"
@@ -43,7 +44,7 @@ class WorkerProcess final : private Membership {
         disk_(state_),
         clock_(state_),
         worker_({{.pid = getpid(),
-                  .threads = options.threads > 0 ? options.threads : usable_cores(),
+                  .threads = threads_,
                   .memory_bytes = memory_bytes(),
                   .speed = options.is_local() ? 1 : measure_speed(),
                   .boot_id = boot_id(),
@@ -247,7 +248,7 @@ class WorkerProcess final : private Membership {
     auto session = std::make_unique<PartitionSession>(
         PartitionSession::Surroundings{io_, token_, clock_.start(incarnation, briefing.start), state_,
                                        [this](const Message& message) { send(message); }, cpu_reported_s_,
-                                       inputs_},
+                                       inputs_, warmer_},
         briefing,
         MeshLinks::Settings{incarnation, partition, briefing.addresses, worker_.failure_timeout(),
                             [this](const std::exception_ptr& error) { worker_.on_error(error); }, datagrams_,
@@ -262,6 +263,7 @@ class WorkerProcess final : private Membership {
 
   WallDuration disk_stalled() const override { return watch_.stalled(); }
   void read_gauge(const message::Gauge& asked, message::Gauged& answer) override {
+    if (asked.warms) warmer_.keep_for(CoreGauge::kProbesFor);
     const CoreGauge::Reading reading = gauge_.read(asked.probes, asked.skips);
     answer = {answer.asked, reading.robbed, reading.watched_s, options_.is_local() ? 0 : reading.speed};
   }
@@ -301,7 +303,9 @@ class WorkerProcess final : private Membership {
   JobThread disk_server_{
       io_};  // apart from the job queues, in which this worker may be waiting for the asker's disk
   DiskWatch watch_{io_, disk_};
-  CoreGauge gauge_{options_.threads > 0 ? options_.threads : usable_cores()};
+  const uint32_t threads_ = options_.threads > 0 ? options_.threads : usable_cores();
+  CoreGauge gauge_{threads_};
+  CoreWarmer warmer_{CoreWarmer::suits(threads_)};
   Worker worker_;
   Allegiance allegiance_{disk_, executor_, coordinator_address_,
                          [this](const Message& reply) { send(reply); }};
