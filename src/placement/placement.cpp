@@ -299,6 +299,21 @@ std::optional<Placement> regroup(const Layout& layout, const Placement& placemen
   return best_of(candidates, own, loads).among_all(team, placement.partitions);
 }
 
+std::optional<Placement> deal_afresh(const Layout& layout, const Placement& placement,
+                                     std::span<const double> capacities, std::span<const double> loads) {
+  std::vector<PartitionId> team;
+  std::vector<double> own;
+  for (PartitionId id = 0; id < placement.partitions; ++id) {
+    if (capacities[id] == 0) continue;
+    team.push_back(id);
+    own.push_back(capacities[id]);
+  }
+  const Placement dealt =
+      judge(layout, team.size(), divide_by_planes(layout, own, loads, /*dealt=*/true), placement.sync);
+  if (dealt.cut != placement.cut || dealt.lookahead != placement.lookahead) return std::nullopt;
+  return dealt.among_all(team, placement.partitions);
+}
+
 uint32_t grid_row(const Topology& topology, uint32_t partitions) {
   return topology.fat_tree() ? partitions / topology.fat_tree()->pods : 0;
 }

@@ -67,6 +67,10 @@ Placement relieve(const Layout& layout, const Placement& placement, std::span<co
 std::optional<Placement> regroup(const Layout& layout, const Placement& placement,
                                  std::span<const double> capacities, std::span<const double> loads);
 
+// The same for a moving load under the cut by planes, whose racks are all dealt again.
+std::optional<Placement> deal_afresh(const Layout& layout, const Placement& placement,
+                                     std::span<const double> capacities, std::span<const double> loads);
+
 // How many partitions share a pod, and so form a row of the grid; 0 where there is no grid.
 uint32_t grid_row(const Topology& topology, uint32_t partitions);
 

@@ -28,8 +28,10 @@ constexpr double kRankPerRobbed = 3;
 constexpr double kSiblingRobbedMin = 0.4, kTimesSiblings = 6;
 constexpr double kRobbedMin = 0.1;
 
-// The user may have brought the machines for their memory, which is not known at first.
-constexpr size_t kMachinesPerMemberMax = 4;
+// The user may have brought the machines for their memory, which is not known at first. So a team has a
+// quarter of them, or if that is more, as many as give each unit of load so many bytes, but at least so many.
+constexpr size_t kMachinesPerMemberMax = 4, kMembersEnough = 16;
+constexpr double kBytesPerLoad = 8e6;
 constexpr double kRoomToEnter = 1.75, kRoomToStay = 1.25;
 
 constexpr double kGainNoise = 0.08;
@@ -113,7 +115,8 @@ bool has_room(std::span<const Candidate> team, double bytes) {
 
 // The calmest, of whichever number is fastest, with its dilation.
 std::pair<Team, double> best_team(const Field& field, const Model& model,
-                                  std::span<const Selector::Grain> grains, double memory_bytes) {
+                                  std::span<const Selector::Grain> grains, double memory_bytes,
+                                  size_t enough = kMembersEnough) {
   Team ranked(field.judged.size());
   std::iota(ranked.begin(), ranked.end(), 0);
   std::ranges::stable_sort(ranked, {}, [&](PartitionId id) {
@@ -121,7 +124,7 @@ std::pair<Team, double> best_team(const Field& field, const Model& model,
                      (1 + kRankPerRobbed * field.judged[id].robbed) / field.judged[id].capacity);
   });
   const std::vector<Candidate> all = field.of(ranked);
-  const size_t least = std::max({size_t{2}, (all.size() - 1) / kMachinesPerMemberMax + 1,
+  const size_t least = std::max({size_t{2}, std::min((all.size() - 1) / kMachinesPerMemberMax + 1, enough),
                                  static_cast<size_t>(std::ranges::count(field.stays, true))});
   std::pair<double, size_t> best{INFINITY, all.size()};
   for (const Selector::Grain grain : grains) {
@@ -154,7 +157,9 @@ Team Selector::first_team(std::span<const Candidate> all, std::span<const Grain>
                           double round_trip_s) {
   const Field field(all);
   const Model model{kUsualWork * load, kRoundTripsPerRound * round_trip_s};
-  const auto [team, dilation] = best_team(field, model, grains, 0);
+  const double least_bytes = std::ranges::min(all, {}, &Candidate::memory_bytes).memory_bytes;
+  const auto enough = static_cast<size_t>(kBytesPerLoad * load / std::max(least_bytes, 1.0));
+  const auto [team, dilation] = best_team(field, model, grains, 0, std::max(enough, kMembersEnough));
   const auto is_as_fast = [&, limit = dilation / (1 - kGainNoise)](Grain grain) {
     return all.size() <= grain.units && model.dilation(field.judged, grain) <= limit;
   };

@@ -52,8 +52,10 @@ TEST(Selector, a_larger_run_starts_on_as_many_calm_ones_as_divide_its_pods) {
   EXPECT_EQ(Selector::first_team(all, pods, 21'000, kFar), first(32));
 }
 
-TEST(Selector, a_run_starts_on_a_quarter_at_least_and_on_all_workers_of_one_machine) {
+TEST(Selector, a_run_starts_on_enough_for_its_memory_and_on_all_workers_of_one_machine) {
   const Selector::Grain racks[] = {{256, 2us}};
+  EXPECT_THAT(Selector::first_team(machines(1000), racks, 1, kFar), SizeIs(16));
+  EXPECT_THAT(Selector::first_team(machines(1000), racks, 100'000, /*round_trip_s=*/10), SizeIs(50));
   EXPECT_THAT(Selector::first_team(machines(64), racks, 1, kFar), SizeIs(16));
   EXPECT_THAT(Selector::first_team(machines(64, false), racks, 1, kFar), SizeIs(64));
 }

@@ -7,6 +7,7 @@
 
 #include "base/median.hpp"
 #include "base/seconds.hpp"
+#include "sync/pacing/laps.hpp"
 #include "sync/window/schedule.hpp"
 
 namespace slowlight {
@@ -29,11 +30,20 @@ constexpr double kCapacityMemorySeconds = 8;
 // One that sits out and still holds the run up, by its disk or its link, leaves once that has cost so much.
 constexpr double kIdleStallSeconds = 2, kIdleStallNoise = 0.15;
 
+// Among fewer, what is usual in a window cannot be told from the laps.
+constexpr size_t kLevelledFrom = 8;
+
 template <class T>
 std::vector<T> of_team(const placement::Team& team, const std::vector<T>& all) {
   std::vector<T> own;
   for (const PartitionId id : team) own.push_back(all[id]);
   return own;
+}
+
+size_t count_machines(std::span<const MachineInfo> workers) {
+  std::set<std::string_view> ids;
+  for (const MachineInfo& worker : workers) ids.insert(worker.boot_id);
+  return ids.size();
 }
 
 bool are_alike(double a, double b) { return std::max(a, b) < kSpeedNoise * std::min(a, b); }
@@ -168,6 +178,8 @@ Division Divider::divide(std::span<const MachineInfo> machines) {
   if (!stays) placement_ = first_placement();
   Division division = with_bound(placement_);
   selector_.start(machines.size());
+  leveller_.start(machines.size());
+  levels_ = picks_team_ && count_machines(machines) == machines.size() && machines.size() >= kLevelledFrom;
   start_balancer();
   if (stays) return division;
   if (experiment_.sync == SyncMode::kStrict && machines.size() > 1) {
@@ -310,6 +322,30 @@ void Divider::select(Duration length, std::span<const EpochCosts> costs, const P
   }
 }
 
+// A moving load's racks are dealt afresh, since those that are idle now will work later.
+std::optional<placement::Placement> Divider::with_shares(std::span<const double> shares,
+                                                         std::span<const double> loads) const {
+  if (!placement::has_moving_load(experiment_) || placement_.cut != Cut::kPlanes)
+    return placement::regroup(layout_, placement_, shares, loads);
+  return placement::deal_afresh(layout_, placement_, shares, loads_);
+}
+
+// A spare that waits anyway takes the place of one that is slow, as long as nobody sits out.
+void Divider::level(std::span<const EpochCosts> all, std::span<const EpochCosts> costs,
+                    const Prospects& prospects, double left_s, placement::Balancer::Remedy& remedy) {
+  if (prospects.spares.empty() || team_.size() < machines_.size())
+    std::erase_if(remedy.laggards, [](const placement::Laggard& laggard) { return !laggard.is_choked; });
+  remedy.shares.reset();
+  if (!std::exchange(is_warm_, true)) return;
+  std::vector<placement::Leveller::Machine> machines;
+  for (size_t id = 0; id < machines_.size(); ++id)
+    machines.push_back(
+        {claimed_[id], prospects.robbed.at(id), static_cast<double>(machines_[id].memory_bytes)});
+  remedy.shares = leveller_.observe(
+      placement_, {machines, all, pacing::own_times_s(costs)},
+      {prospects.shift_s, left_s, grain_of(placement_).units, std::bind_front(&Divider::with_shares, this)});
+}
+
 placement::Balancer::Remedy Divider::review(VirtualTime start, VirtualTime end,
                                             std::span<const EpochCosts> all, const Prospects& prospects) {
   if (draws_) return drawn_remedy();
@@ -322,7 +358,8 @@ placement::Balancer::Remedy Divider::review(VirtualTime start, VirtualTime end,
       team_.size() < machines_.size() && picks_team_ && std::ranges::any_of(team_, [&](PartitionId id) {
         return kMemoryToGrow * all[id].memory_bytes > machines_[id].memory_bytes;
       });
-  if (picks_team_ && machines_.size() > 2) select(end - start, costs, prospects, left_s, remedy);
+  if (levels_) level(all, costs, prospects, left_s, remedy);
+  if (!levels_ && picks_team_ && machines_.size() > 2) select(end - start, costs, prospects, left_s, remedy);
   name_idle_laggards(all[team_.front()], remedy.laggards);
 
   if (remedy.shares && !has_room_for(*remedy.shares, all)) remedy.shares.reset();

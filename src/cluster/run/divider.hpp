@@ -1,5 +1,6 @@
 // Divides a run's elements among machines, in proportion to their threads and their measured speed. The
 // Selector says which of them take part, and the Balancer, which knows only those, evens out their shares.
+// Among many separate machines the Leveller does both, once the run has started.
 #pragma once
 
 #include <map>
@@ -9,6 +10,7 @@
 #include "base/random.hpp"
 #include "cluster/protocol/run_services.hpp"
 #include "experiment/experiment.hpp"
+#include "placement/leveller.hpp"
 #include "sync/pacing/dilation.hpp"
 
 namespace slowlight {
@@ -54,6 +56,10 @@ class Divider final : public Partitioner {
                                       double left_s);
   void select(Duration length, std::span<const EpochCosts> costs, const Prospects& prospects, double left_s,
               placement::Balancer::Remedy& remedy);
+  std::optional<placement::Placement> with_shares(std::span<const double> shares,
+                                                  std::span<const double> loads) const;
+  void level(std::span<const EpochCosts> all, std::span<const EpochCosts> costs, const Prospects& prospects,
+             double left_s, placement::Balancer::Remedy& remedy);
   void name_idle_laggards(const EpochCosts& any, std::vector<placement::Laggard>& laggards);
   placement::Balancer::Remedy drawn_remedy();
   bool has_room_for(const placement::Placement& shares, std::span<const EpochCosts> costs) const;
@@ -65,7 +71,9 @@ class Divider final : public Partitioner {
   std::vector<double> loads_;
   placement::Balancer balancer_{layout_, loads_};
   placement::Selector selector_;
+  placement::Leveller leveller_{loads_};
   const bool picks_team_;
+  bool levels_ = false;
   bool needs_all_ = false;      // at the start of each incarnation
   bool may_lack_room_ = false;  // because some sit out
   std::vector<MachineInfo> machines_;

@@ -31,7 +31,7 @@ class Overtime {
   }
 
  private:
-  static constexpr double kExchangesPerEpoch = 300;
+  static constexpr double kExchangesPerEpoch = 900;
   static constexpr size_t kRecentEpochs = 3;
 
   double most_s_, wanted_s_ = 0;
