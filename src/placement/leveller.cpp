@@ -22,19 +22,13 @@ constexpr double kSpell = 1.3, kOfPastInSpell = 1.0 / 3;
 constexpr double kUsualWeight = 0.3;
 // One that sits out is taken to be this much slower. What its probes lose beyond a member's usual loss would
 // come in stalls of about so long, during a round of about so long.
-constexpr double kUntried = 1.1, kStallSeconds = 0.01, kExposedSeconds = 0.02;
+constexpr double kUntried = 1.1, kTheftSeconds = 0.01, kExposedSeconds = 0.02;
 // A longer delay is a pause, which says little of the next windows.
 constexpr double kDelaySecondsMax = 0.05;
 // Finer steps than so many for each member gain nothing.
 constexpr size_t kUnitsPerMemberMax = 8;
-constexpr double kRoomToEnter = 1.75, kRoomToStay = 1.25;  // times the memory that it would need
-
-constexpr double kGainNoise = 0.04;
-// A gain lasts for about so long, and must repay its shift within that.
-constexpr double kForesightSeconds = 25, kTimesRepaid = 1.5;
-// A loss that has cost this much of a shift is likely to go on. One epoch gives at most the second of that.
-constexpr double kDueOfShift = 0.5, kOfDueAtOnce = 0.7;
-constexpr double kPatiencePerShift = 1.3, kPatienceLastsShifts = 20;
+// A gain lasts for about so long, and must repay its shift so many times within that.
+constexpr double kGainLastsSeconds = 25, kRepayments = 1.5;
 
 double mean_of(std::span<const double> values) {
   return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
@@ -106,7 +100,7 @@ RoundModel model_of(std::span<const Form> forms, std::span<const PartitionId> te
       const double loss = std::max(machine.robbed - usual_loss, 0.0), delay_s = kExposedSeconds * loss;
       form.slowness = std::max(kUntried * form.slowness, 1 + loss);
       form.delay_s += delay_s;
-      form.delay_squared += 2 * kStallSeconds * delay_s;
+      form.delay_squared += 2 * kTheftSeconds * delay_s;
     }
     model.runners.push_back(
         {loads[id], form.slowness / machine.capacity, form.delay_s,
@@ -121,7 +115,8 @@ RoundModel model_of(std::span<const Form> forms, std::span<const PartitionId> te
 void Leveller::start(size_t machines) {
   forms_.assign(machines, {});
   loads_.assign(expected_.size(), 0);
-  loads_weight_ = saved_s_ = 0;
+  loads_weight_ = 0;
+  earnings_.forget();
 }
 
 void Leveller::learn(const Placement& placement, const Epoch& epoch) {
@@ -175,19 +170,17 @@ std::optional<Placement> Leveller::observe(const Placement& placement, const Epo
 
   const std::vector<double> best =
       model.best_loads(load / std::min<size_t>(outlook.units, kUnitsPerMemberMax * team.size()));
-  patience_ = std::max(1.0, patience_ * std::exp(-wall_s / (kPatienceLastsShifts * outlook.shift_s)));
-  const double due_s = kDueOfShift * patience_ * outlook.shift_s;
-  saved_s_ = std::max(0.0, saved_s_ + std::min((gain_of(best) - kGainNoise) * wall_s, kOfDueAtOnce * due_s));
+  const bool has_paid = earnings_.add(gain_of(best), wall_s, outlook.shift_s);
   const auto repays = [&](double gain) {
-    return gain * std::min(outlook.left_s, kForesightSeconds) >= kTimesRepaid * outlook.shift_s;
+    return gain * std::min(outlook.left_s, kGainLastsSeconds) >= kRepayments * outlook.shift_s;
   };
-  if (saved_s_ < due_s || !repays(gain_of(best))) return std::nullopt;
+  if (!has_paid || !repays(gain_of(best))) return std::nullopt;
 
   // A hot spot may not divide as evenly as was assumed.
-  saved_s_ = 0;
+  earnings_.forget();
   auto next = outlook.divide(best, loads_);
   if (!next || !repays(gain_of(next->times(ones, loads_)))) return std::nullopt;
-  patience_ *= kPatiencePerShift;
+  earnings_.spend();
   return next;
 }
 

@@ -12,6 +12,7 @@
 #include <span>
 #include <vector>
 
+#include "placement/earnings.hpp"
 #include "placement/placement.hpp"
 #include "results/epoch.hpp"
 
@@ -63,8 +64,8 @@ class Leveller {
   std::vector<Form> forms_;    // by partition
   std::vector<double> loads_;  // by element: its seconds in a window, on a usual machine of capacity 1
   double loads_weight_ = 0;
-  double saved_s_ = 0;   // by the best shares of each epoch, since that was last nothing
-  double patience_ = 1;  // as in the Balancer
+  // Of the best shares of each epoch. A loss that has cost half a shift is likely to go on.
+  Earnings earnings_{{.noise = 0.04, .due = 0.5, .dearer_by = 1.3}};
 };
 
 }  // namespace slowlight::placement

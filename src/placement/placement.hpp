@@ -14,6 +14,9 @@
 
 namespace slowlight::placement {
 
+// A machine takes on more only if it has so many times the memory that it will then need, and keeps it if so.
+inline constexpr double kRoomToEnter = 1.75, kRoomToStay = 1.25;
+
 struct Placement {
   uint32_t partitions = 1;
   Owners owners;  // the hosts come first

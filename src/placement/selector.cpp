@@ -32,15 +32,10 @@ constexpr double kRobbedMin = 0.1;
 // quarter of them, or if that is more, as many as give each unit of load so many bytes, but at least so many.
 constexpr size_t kMachinesPerMemberMax = 4, kMembersEnough = 16;
 constexpr double kBytesPerLoad = 8e6;
-constexpr double kRoomToEnter = 1.75, kRoomToStay = 1.25;
 
-constexpr double kGainNoise = 0.08;
 // A machine stays as calm as it is for about so long, and a shift must repay twice within that. But a loss
 // that has gone on for as long as a dear shift asks is likely to last longer.
 constexpr double kForesightSeconds = 20, kForesightShifts = 12, kTimesRepaid = 2;
-// One epoch gives at most this much of the evidence.
-constexpr double kOfShiftAtOnce = 0.7;
-constexpr double kPatiencePerTeam = 1.5, kPatienceLastsShifts = 20;
 
 constexpr double kGrudge = 2, kGrudgeSeconds = 10;
 
@@ -171,7 +166,7 @@ Team Selector::first_team(std::span<const Candidate> all, std::span<const Grain>
 
 void Selector::start(size_t machines) {
   grudges_.assign(machines, {});
-  saved_s_ = 0;
+  earnings_.forget();
 }
 
 void Selector::blame(PartitionId partition) {
@@ -187,7 +182,6 @@ std::optional<Team> Selector::observe(std::span<const Candidate> all, const Team
                                       std::span<const EpochCosts> costs, const Outlook& outlook) {
   const double wall_s = costs.front().wall_s, windows = costs.front().windows;
   if (all.size() <= 2 || windows == 0) return std::nullopt;
-  patience_ = std::max(1.0, patience_ * std::exp(-wall_s / (kPatienceLastsShifts * outlook.shift_s)));
   Field field(all);
   // What even the calmest members lose is the run's own doing, as during a checkpoint, and would be so
   // anywhere.
@@ -236,15 +230,13 @@ std::optional<Team> Selector::observe(std::span<const Candidate> all, const Team
 
   auto [best, dilation] = best_team(field, model, std::span(&grain, 1), memory_bytes);
   if (best.size() > team.size() && !has_room(members, kRoomToStay * memory_bytes)) return best;
-  const double gain = 1 - dilation / model.dilation(members, grain), due_s = patience_ * outlook.shift_s;
-  const double saving_s = outlook.left_s > 0 ? (gain - kGainNoise) * wall_s : -wall_s;
-  saved_s_ = std::clamp(saved_s_ + std::min(saving_s, kOfShiftAtOnce * due_s), 0.0, due_s);
+  const double gain = 1 - dilation / model.dilation(members, grain);
+  const bool has_paid = earnings_.add(outlook.left_s > 0 ? gain : -1, wall_s, outlook.shift_s);
   const double foresight_s = std::max(kForesightSeconds, kForesightShifts * outlook.shift_s);
-  if (saved_s_ < due_s || best == team ||
+  if (!has_paid || best == team ||
       gain * std::min(outlook.left_s, foresight_s) < kTimesRepaid * outlook.shift_s)
     return std::nullopt;
-  saved_s_ = 0;
-  patience_ *= kPatiencePerTeam;
+  earnings_.spend();
   return best;
 }
 

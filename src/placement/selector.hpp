@@ -11,6 +11,7 @@
 #include <span>
 #include <vector>
 
+#include "placement/earnings.hpp"
 #include "placement/placement.hpp"
 #include "results/epoch.hpp"
 
@@ -55,7 +56,7 @@ class Selector {
                               std::span<const EpochCosts> costs, const Outlook& outlook);
 
   // Another team has begun to earn, so other shares for this one would soon be wasted.
-  bool is_in_doubt() const { return saved_s_ > 0; }
+  bool is_in_doubt() const { return earnings_.has_any(); }
 
   // It holds the others up, whatever it says of its cores.
   void blame(PartitionId partition);
@@ -64,14 +65,15 @@ class Selector {
   bool is_robbed(std::span<const Candidate> all, PartitionId partition) const;
 
  private:
+  static constexpr double kGainNoise = 0.08;
+
   struct Grudge {
     double robbed = 0;
     uint32_t count = 0;
   };
 
-  std::vector<Grudge> grudges_;  // by partition
-  double saved_s_ = 0;           // by the best team of each epoch, since that was last nothing
-  double patience_ = 1;          // as in the Balancer
+  std::vector<Grudge> grudges_;                                 // by partition
+  Earnings earnings_{{.noise = kGainNoise, .dearer_by = 1.5}};  // of the best team of each epoch
 };
 
 }  // namespace slowlight::placement

@@ -107,7 +107,7 @@ double unpaced_s(double latency_s, double dilation_after_2_s, double epoch_s_max
 
 TEST(Pacer, an_unpaced_epoch_runs_on_where_exchanges_are_slow_but_only_while_it_keeps_its_pace) {
   EXPECT_NEAR(unpaced_s(0.0002, 1000), 1, 0.01);
-  EXPECT_NEAR(unpaced_s(0.01, 1000), 3, 0.01);
+  EXPECT_NEAR(unpaced_s(0.003, 1000), 2.7, 0.01);
   EXPECT_NEAR(unpaced_s(0.05, 1000), 4, 0.01);
   EXPECT_NEAR(unpaced_s(0.05, 2000), 2.5, 0.01);
   EXPECT_NEAR(unpaced_s(0.05, 1000, /*epoch_s_max=*/1.5), 1.5, 0.01);

@@ -15,8 +15,6 @@ namespace {
 
 constexpr double kSpeedNoise = 1.25;
 constexpr double kHeldWithin = 1.05;
-// A machine takes on more hosts only if it has this many times the memory that it will then need.
-constexpr double kMemoryToGrow = 1.75;
 
 // Assumed of separate machines until it is measured, and less in proportion if their round trip is shorter.
 // See journal/sixty-four-machines.md.
@@ -356,7 +354,7 @@ placement::Balancer::Remedy Divider::review(VirtualTime start, VirtualTime end,
   auto remedy = balance(costs, prospects, left_s);
   may_lack_room_ =
       team_.size() < machines_.size() && picks_team_ && std::ranges::any_of(team_, [&](PartitionId id) {
-        return kMemoryToGrow * all[id].memory_bytes > machines_[id].memory_bytes;
+        return placement::kRoomToEnter * all[id].memory_bytes > machines_[id].memory_bytes;
       });
   if (levels_) level(all, costs, prospects, left_s, remedy);
   if (!levels_ && picks_team_ && machines_.size() > 2) select(end - start, costs, prospects, left_s, remedy);
@@ -371,7 +369,8 @@ placement::Balancer::Remedy Divider::review(VirtualTime start, VirtualTime end,
   for (size_t at = 0; at < remedy.laggards.size(); ++at) {
     const PartitionId slow = remedy.laggards[at].partition;
     if (at >= prospects.spares.size()) {
-      remedy.laggards[at].needs_spare |= (left -= machines_[slow].memory_bytes) < kMemoryToGrow * used;
+      remedy.laggards[at].needs_spare |=
+          (left -= machines_[slow].memory_bytes) < placement::kRoomToEnter * used;
     } else if (prospects.spares[at].memory_bytes <
                std::min(machines_[slow].memory_bytes, 2 * all[slow].memory_bytes)) {
       remedy.laggards.resize(at);
@@ -391,7 +390,7 @@ bool Divider::has_room_for(const placement::Placement& shares, std::span<const E
   }
   for (PartitionId id = 0; id < costs.size(); ++id) {
     if (more_bytes[id] > 0 &&
-        kMemoryToGrow * (costs[id].memory_bytes + more_bytes[id]) > machines_[id].memory_bytes)
+        placement::kRoomToEnter * (costs[id].memory_bytes + more_bytes[id]) > machines_[id].memory_bytes)
       return false;
   }
   return true;

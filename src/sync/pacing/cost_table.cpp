@@ -15,11 +15,11 @@ constexpr std::array kSeconds = {&EpochCosts::wall_s,     &EpochCosts::compute_s
 constexpr std::array kCounts = {&EpochCosts::windows, &EpochCosts::frames_sent, &EpochCosts::bytes_sent,
                                 &EpochCosts::bytes_received, &EpochCosts::memory_bytes};
 // And those after `packets`.
-constexpr std::array kDetails = {&EpochCosts::sending_s, &EpochCosts::move_s,  &EpochCosts::disk_s,
-                                 &EpochCosts::robbed,    &EpochCosts::half_s,  &EpochCosts::most_s,
-                                 &EpochCosts::last_s,    &EpochCosts::tail_s,  &EpochCosts::late_start_s,
-                                 &EpochCosts::joined_s,  &EpochCosts::ready_s, &EpochCosts::finished_s,
-                                 &EpochCosts::saved_s,   &EpochCosts::copied_s};
+constexpr std::array kDetails = {&EpochCosts::longest_s,    &EpochCosts::sending_s, &EpochCosts::move_s,
+                                 &EpochCosts::disk_s,       &EpochCosts::robbed,    &EpochCosts::half_s,
+                                 &EpochCosts::most_s,       &EpochCosts::last_s,    &EpochCosts::tail_s,
+                                 &EpochCosts::late_start_s, &EpochCosts::joined_s,  &EpochCosts::ready_s,
+                                 &EpochCosts::finished_s,   &EpochCosts::saved_s,   &EpochCosts::copied_s};
 
 }  // namespace
 

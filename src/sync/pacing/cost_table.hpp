@@ -13,8 +13,9 @@ namespace slowlight::pacing {
 inline constexpr std::string_view kCostTableName = "partitions.csv";
 inline constexpr std::string_view kCostTableHeader =
     "epoch,start_ns,end_ns,partition,wall_s,compute_s,critical_s,exchange_s,pacing_s,checkpoint_s,latency_s,"
-    "windows,frames_sent,bytes_sent,bytes_received,memory_bytes,shape,busy,packets,sending_s,move_s,disk_s,"
-    "robbed,half_s,most_s,last_s,tail_s,late_start_s,joined_s,ready_s,finished_s,saved_s,copied_s\n";
+    "windows,frames_sent,bytes_sent,bytes_received,memory_bytes,shape,busy,packets,longest_s,sending_s,"
+    "move_s,disk_s,robbed,half_s,most_s,last_s,tail_s,late_start_s,joined_s,ready_s,finished_s,saved_s,"
+    "copied_s\n";
 
 // A row for each partition.
 std::string cost_rows(uint64_t epoch, VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs);
