@@ -37,7 +37,7 @@ class Rented {
   }
 
   // Returns the dilation, with the shifts' time.
-  double run(double seconds, bool shifts) {
+  double run(double seconds, bool may_shift) {
     for (double epoch_s = 0.25; wall_s_ < seconds;) {
       const std::vector<EpochCosts> costs = run_epoch(epoch_s);
       const VirtualTime start = reached_;
@@ -47,14 +47,12 @@ class Rented {
       const auto remedy = divider_.review(start, reached_, costs, prospects);
       moves += std::ranges::count(remedy.laggards, false, &placement::Laggard::needs_spare);
       epoch_s = std::min(2 * epoch_s, 4.0);
-      if (!shifts || !remedy.shares) continue;
+      if (!may_shift || !remedy.shares) continue;
       shift_to(*remedy.shares);
       epoch_s = 0.25;
     }
     return wall_s_ / to_seconds(reached_ - kTimeZero);
   }
-
-  size_t team() const { return placement_.team().size(); }
 
   size_t moves = 0;  // that were asked for, each of which would have been a restore
   size_t shifts = 0;
@@ -165,21 +163,17 @@ class Rented {
   double wall_s_ = 0, unpassed_s_ = 0, shift_s_ = 1, round_s_ = 1, last_round_s_ = 1;
 };
 
-TEST(Divider, lab) {
-  for (auto [n, pods] : {std::pair(64, 16), {64, 64}, {64, 256}, {16, 64}}) {
-    double a = 0, b = 0, s = 0, m = 0, t = 0, t0 = 0;
-    constexpr int k = 6;
-    for (int seed = 0; seed < k; ++seed) {
-      Rented one(n, pods, seed), other(n, pods, seed);
-
-      b += other.run(150, true) / k;
-      s += 1.0 * other.shifts / k;
-      m += 1.0 * (other.moves > 0) / k;
-      t += 1.0 * other.team() / k;
-      t0 += 1.0 * one.team() / k;
+TEST(Divider, shifts_pay_on_rented_machines_and_none_is_left_out_by_a_restore) {
+  for (const auto& [count, pods] : {std::pair(64, 16), {64, 64}, {16, 64}}) {
+    double fixed = 0, levelled = 0;
+    for (uint64_t seed = 0; seed < 2; ++seed) {
+      Rented run(count, pods, seed);
+      fixed += Rented(count, pods, seed).run(100, /*may_shift=*/false);
+      levelled += run.run(100, /*may_shift=*/true);
+      EXPECT_EQ(run.moves, 0U);
+      EXPECT_LE(run.shifts, 15U);
     }
-    fmt::print("{}x{}: fixed {:.0f} ({:.0f}) shifting {:.0f} ({:.0f}) shifts {:.1f} moved {:.1f}\n", n, pods,
-               a, t0, b, t, s, m);
+    EXPECT_GE(fixed, 1.1 * levelled) << count << " machines with " << pods << " pods";
   }
 }
 

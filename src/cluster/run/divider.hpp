@@ -9,14 +9,12 @@
 
 #include "base/random.hpp"
 #include "cluster/protocol/run_services.hpp"
+#include "cluster/run/capacities.hpp"
 #include "experiment/experiment.hpp"
 #include "placement/leveller.hpp"
 #include "sync/pacing/dilation.hpp"
 
 namespace slowlight {
-
-// Small differences in speed are taken for noise, since a tidy cut along the topology is worth more.
-std::vector<double> capacities_of(std::span<const MachineInfo> machines);
 
 class Divider final : public Partitioner {
  public:
