@@ -53,6 +53,7 @@ struct PartitionPlan {
   Duration skew_bound{};
   std::vector<ElementId> elements;  // of this partition, ascending, so its hosts come first
   std::vector<HostId> hosts;
+  bool has_warm_cores = false;  // without any spinning of its threads
 };
 
 }  // namespace slowlight

@@ -46,6 +46,8 @@ class PartitionRun {
     if (driver_) driver_->keep_shape(std::move(name), parks_bodies);
   }
 
+  void rely_on_warm_cores() { plan_.has_warm_cores = true; }
+
   // Takes hosts that were started from `saved.images`, and restores the rest. It then times the exchanges, so
   // it returns on all the team at about the same time. A simulation may have fewer `threads` than lanes.
   void begin(std::unique_ptr<supervisor::HostPool> pool, const SavedPartition& saved, unsigned threads,

@@ -25,6 +25,8 @@ class SocketCarrier final : public Carrier {
   size_t unsent_bytes(PartitionId to) const override { return peers_[to].unsent_bytes; }
   bool has_sent_prompt_frames() const override { return prompt_frames_unsent_ == 0; }
   void allow_spinning() override { spinner_.allow(); }
+  // Something else keeps the cores from halting. Before the first wait.
+  void spin_briefly() { spinner_.keep_brief(); }
   void keeps_polling(bool does) override;
   void poll() override { handle_events(0); }
   void wait_until(const std::function<bool()>& done, Wait how) override;

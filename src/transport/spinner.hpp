@@ -32,6 +32,7 @@ class Spinner {
   explicit Spinner(Clock::duration round_max = round_spin_max()) : round_max_(round_max) {}
 
   void allow() { rests_until_ = Clock::time_point::min(); }
+  void keep_brief() { round_max_ = kSpinMax; }
   void awaits_windows(bool does) { spin_max_ = does ? round_max_ : kSpinMax; }
 
   // For a wait that began at `start`. Thread-safe.
@@ -60,7 +61,7 @@ class Spinner {
   static constexpr Clock::duration kRestMax = 200ms;
   static constexpr int kRestPerLoss = 20;
 
-  const Clock::duration round_max_;
+  Clock::duration round_max_;
   std::atomic<Clock::duration> spin_max_ = kSpinMax;
   std::atomic<Clock::duration> lost_{};  // in yields lately, less the time of those that lost nothing
   std::atomic<Clock::time_point> rests_until_ = Clock::time_point::max();

@@ -17,6 +17,23 @@ int idle_threads() {
   return count;
 }
 
+// The share of 100 s for which it cools, if so much of a core is stolen either way.
+double cooled(double warm_loss, double cool_loss) {
+  CoolingRule rule;
+  int ticks = 0;
+  for (int tick = 0; tick < 2000; ++tick) {
+    rule.observe(0.05 * (rule.cools() ? cool_loss : warm_loss), 0.05);
+    ticks += rule.cools() ? 1 : 0;
+  }
+  return ticks / 2000.0;
+}
+
+TEST(CoolingRule, cores_cool_only_where_a_quota_takes_more_than_waking_them) {
+  EXPECT_GT(cooled(0.25, 0.05), 0.98);
+  EXPECT_LT(cooled(0.25, 0.8), 0.01);
+  EXPECT_EQ(cooled(0.02, 0), 0);
+}
+
 TEST(CoreWarmer, it_suits_no_worker_that_leaves_cores_to_others_or_has_too_few) {
   EXPECT_FALSE(CoreWarmer::suits(usable_cores() - 1));
   EXPECT_FALSE(CoreWarmer::suits(usable_cores() + 1));

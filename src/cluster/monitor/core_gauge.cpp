@@ -1,13 +1,11 @@
 #include "cluster/monitor/core_gauge.hpp"
 
 #include <sched.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
 #include <filesystem>
 #include <fstream>
-#include <sstream>
 
 #include "base/seconds.hpp"
 #include "cluster/monitor/machine_facts.hpp"
@@ -30,12 +28,6 @@ constexpr double kSampleRobbedMax = 4;
 constexpr double kRanSecondsMin = 0.01;
 
 WallDuration steady_now() { return std::chrono::steady_clock::now().time_since_epoch(); }
-
-cpu_set_t allowed_cores() {
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof cores, &cores);
-  return cores;
-}
 
 }  // namespace
 
@@ -77,20 +69,9 @@ CoreGauge::Counts CoreGauge::count() {
   Counts counts = of_threads_;
   counts.stopped = stopped_s_;
   counts.wall = to_seconds(steady_now());
-  const cpu_set_t cores = allowed_cores();
-  const auto tick_s = 1.0 / static_cast<double>(sysconf(_SC_CLK_TCK));
-  std::ifstream stat("/proc/stat");
-  std::string line;
-  std::getline(stat, line);
-  while (std::getline(stat, line) && line.starts_with("cpu")) {
-    int core = 0;
-    double user = 0, nice = 0, system = 0, idle = 0, iowait = 0, irq = 0, softirq = 0, steal = 0;
-    std::istringstream(line.substr(3)) >> core >> user >> nice >> system >> idle >> iowait >> irq >>
-        softirq >> steal;
-    if (!CPU_ISSET(core, &cores)) continue;
-    counts.busy += tick_s * (user + nice + system + irq + softirq);
-    counts.stolen += tick_s * steal;
-  }
+  const CoreTimes times = core_times();
+  counts.busy = times.busy_s;
+  counts.stolen = times.stolen_s;
   return counts;
 }
 

@@ -3,8 +3,11 @@
 #include <cpuid.h>
 #include <sched.h>
 
+#include <algorithm>
 #include <system_error>
+#include <utility>
 
+#include "base/seconds.hpp"
 #include "base/system.hpp"
 #include "cluster/monitor/machine_facts.hpp"
 #include "engine/cores.hpp"
@@ -12,7 +15,15 @@
 namespace slowlight {
 namespace {
 
-constexpr WallDuration kLookEvery = 50ms;
+constexpr WallDuration kLookEvery = 20ms;
+
+// Cooling is tried once warm cores have lost this much of a core for so long.
+constexpr double kLossMin = 0.04, kWarmSecondsMin = 1;
+// A frozen machine loses all its cores at once, but a window is late by the time that any one is missing. So
+// cooling ends once it has lost so much more than this part of the warm cores' loss.
+constexpr double kOfWarmLoss = 0.6, kExcessSecondsMax = 0.05;
+// Unless it had lasted for so long, it is then tried ever more rarely.
+constexpr double kLastingSeconds = 3, kRestSecondsMax = 30;
 
 WallDuration steady_time() { return std::chrono::steady_clock::now().time_since_epoch(); }
 
@@ -28,10 +39,23 @@ bool CoreWarmer::suits(uint32_t threads) {
   return is_virtual() && threads == usable_cores() && read_cgroup_limits().cores_group.empty();
 }
 
+void CoolingRule::observe(double stolen_s, double wall_s) {
+  spell_s_ += wall_s;
+  spell_stolen_s_ =
+      std::max(0.0, spell_stolen_s_ + stolen_s - (cools_ ? kOfWarmLoss * warm_loss_ * wall_s : 0));
+  if (cools_ ? spell_stolen_s_ < kExcessSecondsMax : spell_s_ < kWarmSecondsMin + rest_s_) return;
+  if (cools_) {
+    rest_s_ = spell_s_ > kLastingSeconds ? 0 : std::min(3 * rest_s_ + kWarmSecondsMin, kRestSecondsMax);
+  } else {
+    warm_loss_ = spell_stolen_s_ / spell_s_;
+  }
+  cools_ = !cools_ && warm_loss_ > kLossMin;
+  spell_s_ = spell_stolen_s_ = 0;
+}
+
 CoreWarmer::CoreWarmer(bool allowed) {
-  cpu_set_t cores{};
-  if (!allowed || sched_getaffinity(0, sizeof cores, &cores) != 0) return;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
+  const cpu_set_t cores = allowed_cores();
+  for (int core = 0; allowed && core < CPU_SETSIZE; ++core) {
     if (CPU_ISSET(core, &cores)) cores_.push_back(core);
   }
 }
@@ -39,19 +63,32 @@ CoreWarmer::CoreWarmer(bool allowed) {
 void CoreWarmer::keep_for(WallDuration time) {
   until_ = steady_time() + time;
   try {
-    for (; time > 0s && !cores_.empty(); cores_.pop_back())
-      threads_.emplace_back([this, core = cores_.back()](const std::stop_token& stop) { warm(stop, core); });
-  } catch (const std::system_error&) {  // The run needs the threads that are left more.
-    cores_.clear();
+    while (time > 0s && threads_.size() < cores_.size())
+      threads_.emplace_back(
+          [this, place = threads_.size()](const std::stop_token& stop) { warm(stop, place); });
+  } catch (const std::system_error&) {  // It only costs speed, and is tried again.
+    return;
   }
 }
 
+void CoreWarmer::tick(WallDuration elapsed) {
+  if (threads_.empty() || steady_time() > until_.load()) return stolen_s_.reset();
+  const double stolen_s = core_times().stolen_s;
+  if (const auto before_s = std::exchange(stolen_s_, stolen_s))
+    rule_.observe(stolen_s - *before_s, to_seconds(elapsed));
+  cools_ = rule_.cools();
+}
+
 // It yields, since a thread that spins by yielding would otherwise lose its core for a whole time slice.
-void CoreWarmer::warm(const std::stop_token& stop, int core) const {
-  Cores::pin(pthread_self(), core);
+// The first core runs the rounds, and the last ones often have the interrupts.
+void CoreWarmer::warm(const std::stop_token& stop, size_t place) const {
+  Cores::pin(pthread_self(), cores_[place]);
   if (const sched_param priority{}; sched_setscheduler(0, SCHED_IDLE, &priority) != 0) return;
-  while (!stop.stop_requested())
-    steady_time() < until_.load() ? void(sched_yield()) : std::this_thread::sleep_for(kLookEvery);
+  const bool may_cool = cores_.size() == 1 || (place > 0 && place <= (cores_.size() + 3) / 4);
+  while (!stop.stop_requested()) {
+    const bool is_wanted = steady_time() < until_.load() && !(may_cool && cools_);
+    is_wanted ? void(sched_yield()) : std::this_thread::sleep_for(kLookEvery);
+  }
 }
 
 }  // namespace slowlight

@@ -3,15 +3,35 @@
 // locks, on their guests, and whenever they make room for the network. See journal/warm-cores.md.
 //
 // So each core gets a thread of the idle class, which runs only in place of the kernel's idle loop.
+//
+// But a host may allow the machine only as much time as it has cores, and count its network's work in that.
+// With no core ever halting, it then freezes the machine for some milliseconds in every hundred. So a quarter
+// of the cores are left to cool, for as long as less is stolen that way.
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <thread>
 #include <vector>
 
 #include "base/time.hpp"
 
 namespace slowlight {
+
+// Decides that. No I/O.
+class CoolingRule {
+ public:
+  // So much of the cores' time was stolen while so much wall time passed.
+  void observe(double stolen_s, double wall_s);
+  bool cools() const { return cools_; }
+
+ private:
+  bool cools_ = false;
+  double spell_s_ = 0;         // since the last change
+  double spell_stolen_s_ = 0;  // if it cools, beyond what it may lose
+  double warm_loss_ = 0;       // in the last warm spell, for each second
+  double rest_s_ = 0;          // before the next try
+};
 
 class CoreWarmer {
  public:
@@ -25,11 +45,19 @@ class CoreWarmer {
   // From now on, in place of any earlier time. All calls are made by one thread.
   void keep_for(WallDuration time);
 
+  // Every few tens of milliseconds.
+  void tick(WallDuration elapsed);
+
+  bool is_allowed() const { return !cores_.empty(); }
+
  private:
-  void warm(const std::stop_token& stop, int core) const;
+  void warm(const std::stop_token& stop, size_t place) const;
 
   std::vector<int> cores_;
   std::atomic<WallDuration> until_{};
+  CoolingRule rule_;
+  std::optional<double> stolen_s_;  // at the last tick, if it was at work then
+  std::atomic<bool> cools_ = false;
   std::vector<std::jthread> threads_;
 };
 

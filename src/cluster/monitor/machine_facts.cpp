@@ -8,6 +8,7 @@
 #include <fstream>
 #include <numeric>
 #include <random>
+#include <sstream>
 
 #include "base/side_by_side.hpp"
 #include "base/system.hpp"
@@ -31,6 +32,31 @@ double speed_of_this_thread() {
     }
   }
   return static_cast<double>(steps) / used;
+}
+
+cpu_set_t allowed_cores() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return cores;
+}
+
+CoreTimes core_times() {
+  CoreTimes times;
+  const cpu_set_t cores = allowed_cores();
+  const auto tick_s = 1.0 / static_cast<double>(sysconf(_SC_CLK_TCK));
+  std::ifstream stat("/proc/stat");
+  std::string line;
+  std::getline(stat, line);
+  while (std::getline(stat, line) && line.starts_with("cpu")) {
+    int core = 0;
+    double user = 0, nice = 0, system = 0, idle = 0, iowait = 0, irq = 0, softirq = 0, steal = 0;
+    std::istringstream(line.substr(3)) >> core >> user >> nice >> system >> idle >> iowait >> irq >>
+        softirq >> steal;
+    if (!CPU_ISSET(core, &cores)) continue;
+    times.busy_s += tick_s * (user + nice + system + irq + softirq);
+    times.stolen_s += tick_s * steal;
+  }
+  return times;
 }
 
 uint32_t usable_cores() {

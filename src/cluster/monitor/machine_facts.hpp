@@ -1,10 +1,21 @@
 // What a process finds out about the machine that it runs on.
 #pragma once
 
+#include <sched.h>
+
 #include <cstdint>
 #include <string>
 
 namespace slowlight {
+
+// Of the calling thread. None if the kernel does not tell.
+cpu_set_t allowed_cores();
+
+// Of those cores, since the machine started.
+struct CoreTimes {
+  double busy_s = 0, stolen_s = 0;
+};
+CoreTimes core_times();
 
 // The cores of the affinity mask, or fewer under a control group's CPU quota.
 uint32_t usable_cores();

@@ -96,6 +96,10 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
   carrier_.emplace(links_->door(), self_, briefing_.placement.partitions);
   run_.emplace(experiment, *carrier_, surroundings_.times, briefing_.placement, self_, threads,
                briefing_.start);
+  if (is_far() && surroundings_.warmer.is_allowed()) {
+    carrier_->spin_briefly();
+    run_->rely_on_warm_cores();
+  }
   run_->keep_shape(briefing_.shape, briefing_.parks_bodies);
   if (surroundings_.inputs.is_cut()) run_->end_without_signal();
   if (traffic) traffic_files_.emplace(experiment, run_->plan().topology, *traffic);
@@ -118,7 +122,9 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
 
 void PartitionSession::run_epoch(const EpochOrder& order, PageStore* pages,
                                  std::shared_ptr<EpochResult> result, Done done) {
-  if (is_far() && order.dilation == 0 && (!run_->plan().sits_out() || shift_))
+  const PartitionPlan& plan = run_->plan();
+  const bool has_time = order.dilation > 0 && order.dilation == plan.experiment.dilation;
+  if (plan.has_warm_cores && !has_time && (!plan.sits_out() || shift_))
     surroundings_.warmer.keep_for(from_seconds(order.wall_budget_s) + kWarmBeyondBudget);
   on_thread(
       [this, order, pages, result = std::move(result), shift = std::exchange(shift_, std::nullopt)] {

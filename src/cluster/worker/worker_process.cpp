@@ -99,6 +99,7 @@ class WorkerProcess final : private Membership {
       die();
     if (allegiance_.is_to_leave(elapsed)) on_closed("another has taken its run over", true, false);
     worker_.tick(elapsed);
+    warmer_.tick(elapsed);
     siblings_.reap();
     patience_ = worker_.failure_timeout();
     if (const auto links = links_.lock()) links->tick(elapsed);
