@@ -14,8 +14,14 @@ namespace {
 using Form = Leveller::Form;
 
 constexpr size_t kWindowsMin = 4;
-// For how long what a member has shown counts, and what is known of one that has left.
-constexpr double kMemorySeconds = 3, kAbsentMemorySeconds = 15;
+// For how long what a member has shown counts, and what is known of one that has left. Half of a machine's
+// slowness lasts far longer.
+constexpr double kMemorySeconds = 3, kAbsentMemorySeconds = 15, kLastingMemorySeconds = 60;
+// A small difference from the usual is partly chance: only this power of it recurs, up to this ratio.
+struct Recurrence {
+  double power, ratio_max;
+};
+constexpr Recurrence kOfPace{0.4, 1.4}, kOfLastingPace{0.8, 1.5}, kOfDelays{0.3, 2};
 // A machine that has turned this much slower at once is in a spell, of which its past says little.
 constexpr double kSpell = 1.3, kOfPastInSpell = 1.0 / 3;
 // So many seconds' worth of a usual machine's form are mixed into each.
@@ -64,11 +70,19 @@ std::vector<Delays> delays_in(std::span<const std::vector<double>> laps_s) {
   return all;
 }
 
+double forecast(double own, double usual, Recurrence recurrence) {
+  if (own <= 0 || usual <= 0) return own;
+  const double small = std::clamp(own / usual, 1 / recurrence.ratio_max, recurrence.ratio_max);
+  return own * std::pow(small, recurrence.power - 1);
+}
+
 Form mix(const Form& one, const Form& other) {
   const double share = other.weight / (one.weight + other.weight);
   return {std::lerp(one.slowness, other.slowness, share), std::lerp(one.delay_s, other.delay_s, share),
           std::lerp(one.delay_squared, other.delay_squared, share), one.weight + other.weight};
 }
+
+double tail_of(const Form& form) { return form.delay_squared / std::max(2 * form.delay_s, 1e-9); }
 
 Form usual_of(std::span<const Form> forms, std::span<const PartitionId> team) {
   const auto middle = [&](double Form::*field) {
@@ -79,8 +93,9 @@ Form usual_of(std::span<const Form> forms, std::span<const PartitionId> team) {
   return {1, middle(&Form::delay_s), middle(&Form::delay_squared), kUsualWeight};
 }
 
-RoundModel model_of(std::span<const Form> forms, std::span<const PartitionId> team,
-                    std::span<const double> loads, const Leveller::Epoch& epoch) {
+RoundModel model_of(std::span<const Form> forms, std::span<const Form> lasting,
+                    std::span<const PartitionId> team, std::span<const double> loads,
+                    const Leveller::Epoch& epoch) {
   const double load = std::reduce(loads.begin(), loads.end());
   const EpochCosts& any = epoch.costs[team.front()];
   std::vector<double> losses;
@@ -95,7 +110,14 @@ RoundModel model_of(std::span<const Form> forms, std::span<const PartitionId> te
   const double usual_loss = median(losses);
   for (size_t id = 0; id < forms.size(); ++id) {
     const Leveller::Machine& machine = epoch.machines[id];
-    Form form = mix(forms[id], usual);
+    Form form = usual;
+    form.slowness = forecast(mix(lasting[id], usual).slowness, 1, kOfLastingPace);
+    const double lasting_slowness = form.slowness;
+    form = mix(forms[id], form);
+    form.slowness = forecast(form.slowness, lasting_slowness, kOfPace);
+    const double tail_s = forecast(tail_of(form), tail_of(usual), kOfDelays);
+    form.delay_s = forecast(form.delay_s, usual.delay_s, kOfDelays);
+    form.delay_squared = 2 * form.delay_s * tail_s;
     if (loads[id] == 0) {
       const double loss = std::max(machine.robbed - usual_loss, 0.0), delay_s = kExposedSeconds * loss;
       form.slowness = std::max(kUntried * form.slowness, 1 + loss);
@@ -103,8 +125,7 @@ RoundModel model_of(std::span<const Form> forms, std::span<const PartitionId> te
       form.delay_squared += 2 * kTheftSeconds * delay_s;
     }
     model.runners.push_back(
-        {loads[id], form.slowness / machine.capacity, form.delay_s,
-         form.delay_squared / std::max(2 * form.delay_s, 1e-9),
+        {loads[id], form.slowness / machine.capacity, form.delay_s, tail_of(form),
          machine.memory_bytes / (loads[id] > 0 ? kRoomToStay : kRoomToEnter) / memory_bytes * load});
   }
   return model;
@@ -114,6 +135,7 @@ RoundModel model_of(std::span<const Form> forms, std::span<const PartitionId> te
 
 void Leveller::start(size_t machines) {
   forms_.assign(machines, {});
+  lasting_ = forms_;
   loads_.assign(expected_.size(), 0);
   loads_weight_ = 0;
   earnings_.forget();
@@ -135,6 +157,7 @@ void Leveller::learn(const Placement& placement, const Epoch& epoch) {
   const std::vector<double> slowness = infer_slowness(work, expected, packets);
 
   std::vector<double> scales(forms_.size());
+  for (Form& form : lasting_) form.weight *= std::exp(-wall_s / kLastingMemorySeconds);
   for (size_t id = 0; id < forms_.size(); ++id)
     forms_[id].weight *=
         std::exp(-wall_s / (epoch.costs[id].windows > 0 ? kMemorySeconds : kAbsentMemorySeconds));
@@ -143,6 +166,7 @@ void Leveller::learn(const Placement& placement, const Epoch& epoch) {
     if (slowness[place] > kSpell * form.slowness)
       form.weight = std::min(form.weight, kOfPastInSpell * wall_s);
     form = mix(form, {slowness[place], delays[place].mean_s, delays[place].mean_square, wall_s});
+    lasting_[team[place]] = mix(lasting_[team[place]], {.slowness = slowness[place], .weight = wall_s});
     const std::vector<float>& element_s = epoch.costs[team[place]].element_s;
     scales[team[place]] =
         work[place] / slowness[place] / std::accumulate(element_s.begin(), element_s.end(), 1e-12);
@@ -163,7 +187,7 @@ std::optional<Placement> Leveller::observe(const Placement& placement, const Epo
   const std::vector<PartitionId> team = placement.team();
   const std::vector<double> ones(forms_.size(), 1), loads = placement.times(ones, loads_);
   const double load = std::reduce(loads.begin(), loads.end()), wall_s = epoch.costs[team.front()].wall_s;
-  const RoundModel model = model_of(forms_, team, loads, epoch);
+  const RoundModel model = model_of(forms_, lasting_, team, loads, epoch);
   const auto gain_of = [&, present_s = model.round_s(loads)](std::span<const double> others) {
     return 1 - model.round_s(others) / present_s;
   };

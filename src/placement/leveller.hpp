@@ -61,11 +61,11 @@ class Leveller {
   void learn(const Placement& placement, const Epoch& epoch);
 
   const std::vector<double> expected_;
-  std::vector<Form> forms_;    // by partition
+  std::vector<Form> forms_, lasting_;  // by partition
   std::vector<double> loads_;  // by element: its seconds in a window, on a usual machine of capacity 1
   double loads_weight_ = 0;
   // Of the best shares of each epoch. A loss that has cost half a shift is likely to go on.
-  Earnings earnings_{{.noise = 0.04, .due = 0.5, .dearer_by = 1.3}};
+  Earnings earnings_{{.noise = 0.05, .due = 0.5, .dearer_by = 1.5}};
 };
 
 }  // namespace slowlight::placement

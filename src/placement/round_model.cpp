@@ -10,7 +10,7 @@ namespace {
 using Runner = RoundModel::Runner;
 
 // A machine's pace will have wandered by about this share before the next shift.
-constexpr double kWander = 0.08;
+constexpr double kWander = 0.1;
 // An exchange grows by this power of the members' number.
 constexpr double kExchangeExponent = 0.5;
 // A shift lasts as long as its largest letter, so a member takes on at most so many units at once, and a
