@@ -4,12 +4,12 @@
     bench/time_table.py out --verify-s 12.5 --exchange-ms 3.1
 
 The limit is the run's compute at the pace of its median machine, spread evenly over all that worked, and
-one exchange for each round. That is `--exchange-ms`, from bare_exchange, or else the run's quickest empty one.
+one exchange for each round: `--exchange-ms`, from bare_exchange, or else the run's quickest empty one.
 """
 import argparse
 import csv
 import json
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 from statistics import mean, median
@@ -59,9 +59,9 @@ def pace(row: Row) -> float:
     return row["compute_s"] / max(row["packets"], 1)
 
 
-def causes_of_tail(teams: list[Epoch]) -> Counter[str]:
+def causes_of_tail(teams: list[Epoch]) -> dict[str, float]:
     """Each member's tail in each epoch goes to the first cause that fits."""
-    causes: Counter[str] = Counter()
+    causes: dict[str, float] = defaultdict(float)
     for team in teams:
         usual_pace, usual_packets = median(map(pace, team)), median(row["packets"] for row in team)
         for row in team:
@@ -78,8 +78,8 @@ def causes_of_tail(teams: list[Epoch]) -> Counter[str]:
 
 def table(head: list[str], rows: Iterable[Iterable[object]]) -> str:
     lines = [head, ["---"] * len(head), *rows]
-    return "\n".join("| " + " | ".join(f"{cell:.3g}" if isinstance(cell, float) else str(cell) for cell in line)
-                     + " |" for line in lines) + "\n"
+    cells = ([f"{cell:.3g}" if isinstance(cell, float) else str(cell) for cell in line] for line in lines)
+    return "".join(f"| {' | '.join(line)} |\n" for line in cells)
 
 
 def describe_limit(teams: list[Epoch], wall_s: float, exchange_ms: float | None) -> str:
@@ -94,14 +94,15 @@ def describe_limit(teams: list[Epoch], wall_s: float, exchange_ms: float | None)
 
 def describe_phases(epochs: list[Epoch], teams: list[Epoch], wall_s: float, verify_s: float) -> str:
     rounds = total(teams, "windows")
+    round_ms = 1e3 * (total(teams, "compute_s") + total(teams, "exchange_s")) / rounds
     rows: list[list[object]] = [
         ["Launch: joined, s", *spread(row["joined_s"] for row in epochs[0])],
         ["Set-up: ready, s", *spread(row["ready_s"] for row in epochs[0])],
-        [f"A window: sent, ms of {1e3 * (total(teams, 'compute_s') + total(teams, 'exchange_s')) / rounds:.1f}",
+        [f"A window: sent, ms of {round_ms:.1f}",
          *(1e3 * total(teams, column) / rounds for column in ("half_s", "most_s", "last_s"))]]
     for name, column in ("stored", "saved_s"), ("copied", "copied_s"):
         if spreads := checkpoint_spreads(epochs, column):
-            rows.append([f"A checkpoint: {name}, s after its start ({len(spreads)})", *map(mean, zip(*spreads))])
+            rows.append([f"Each of {len(spreads)} checkpoints: {name}, s", *map(mean, zip(*spreads))])
     rows += [["End: the last epoch, s", *spread(row["finished_s"] for row in epochs[-1])],
              ["The coordinator's results, s", "", "", wall_s], ["`verify`, s", "", "", wall_s + verify_s]]
     return table(["Phase", "Half", "90%", "The last"], rows)
@@ -140,8 +141,9 @@ def main() -> None:
           describe_limit(teams, wall_s + arguments.verify_s, arguments.exchange_ms))
     print(describe_phases(epochs, teams, wall_s, arguments.verify_s))
     print(describe_shares(epochs, teams, wall_s, arguments.verify_s))
+    tail_s = max(sum(causes.values()), 1e-9)
     print(table(["Why the last was last", "Share of the tail"],
-                ([cause, f"{seconds / max(causes.total(), 1e-9):.0%}"] for cause, seconds in causes.most_common())))
+                ([cause, f"{causes[cause] / tail_s:.0%}"] for cause in sorted(causes))))
 
 
 if __name__ == "__main__":

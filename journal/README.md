@@ -24,6 +24,9 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [A core that is taken away within a machine](stolen-cores.md)
 - [One model for `plan`, `--workers auto` and the advice](one-model.md)
 - [Running on the calm machines](calm-machines.md)
+- [Where the time goes, on 64 and on 499 machines](where-the-time-goes.md)
+- [Warm cores, and a host's quota](warm-cores.md)
+- [Levelling many machines](levelling.md)
 - [Eight hundred machines](eight-hundred-machines.md)
 - [Launching and restoring a thousand workers](a-thousand-workers.md)
 - [Overlapping causal rounds: built, and dropped](overlapping-rounds.md)

@@ -28,6 +28,18 @@ off_t cut_to_whole_lines(const Fd& file) {
   return whole;
 }
 
+// An earlier release's table has fewer columns, and its rows go on with those.
+std::string fit_to_header(const Path& table, std::string_view rows) {
+  std::string header, fitted;
+  std::getline(std::ifstream(table), header);
+  const ptrdiff_t commas_max = std::ranges::count(header, ',');
+  for (ptrdiff_t commas = 0; const char each : rows) {
+    commas = each == '\n' ? 0 : commas + (each == ',' ? 1 : 0);
+    if (commas <= commas_max) fitted += each;
+  }
+  return fitted;
+}
+
 // All that a coordinator leaves which is killed before it has a run's record.
 bool holds_nothing(const Path& folder) {
   if (!fs::is_directory(folder)) return false;
@@ -161,7 +173,9 @@ void OutputFolder::log(std::string_view name, std::string_view header, std::stri
   const Fd file = open_file(path_ / name, O_RDWR | O_CREAT | O_APPEND);
   const off_t bytes = cut_to_whole_lines(file);
   try {
-    write_all(file, std::string(bytes == 0 ? header : "").append(lines), path_ / name);
+    const bool has_header = bytes > 0 && !header.empty();
+    write_all(file, has_header ? fit_to_header(path_ / name, lines) : std::string(header).append(lines),
+              path_ / name);
   } catch (const Error&) {
     or_throw(ftruncate(file.get(), bytes), "shorten a log");
     throw;

@@ -1,6 +1,7 @@
 """Elements change workers within an incarnation, and no result shows it."""
 import contextlib
 import csv
+import os
 import random
 import re
 import signal
@@ -111,7 +112,7 @@ def start_with_a_bench(lab, workers):
 
 def team(output):
     rows = [row for row in csv.DictReader((output.path / "partitions.csv").read_text().splitlines())
-            if row["busy"]]
+            if row["copied_s"]]
     whole = [row for row in rows if int(row["epoch"]) == max(int(rows[-1]["epoch"]) - 1, 0)]
     return {int(row["partition"]) for row in whole if row["windows"] != "0"}
 
@@ -120,6 +121,24 @@ def stop_and_verify(output):
     output.process.terminate()
     output.process.wait()
     slowlight("verify", output.path)
+
+
+def test_many_separate_machines_are_levelled_and_give_the_undisturbed_results(lab):
+    skip_without_own_names()
+    settings = flow_experiment("100s", stop="100s", sync="causal", topology=fat_tree(4, 2, 2))
+    machines, cores = Machines(lab), sorted(os.sched_getaffinity(0))
+    for name in range(8):  # each with a thread for each of its cores, so that it warms them
+        core = str(cores[name % len(cores)])
+        machines.add(name, prefix=["taskset", "-c", core, *OWN_NAME, f"machine{name}"])
+    output = machines.start(settings, 8)
+    pids = await_progress(output, 1)
+    first = min(while_alive(output, lambda: team(output)))
+    with robbed(pids[first]):
+        while_alive(output, lambda: first not in (team(output) or {first}))
+    stop_and_verify(output)
+    assert "restoring" not in events(output)
+    alone = lab.run({**settings, "stop": f"{output.summary['virtual_ns']}ns"})
+    assert alone.summary["packets"] == output.summary["packets"]
 
 
 def test_a_robbed_machine_sits_out_and_is_taken_back_with_no_restore(lab):

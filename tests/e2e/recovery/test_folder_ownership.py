@@ -135,10 +135,11 @@ def test_an_unreadable_epoch_is_run_again(lab):
     assert output.digest == digest and list(output.path.glob("committed/*.replaced"))
 
 
-def test_a_torn_row_of_a_log_is_cut_off(lab):
+def test_a_torn_row_of_a_log_is_cut_off_and_an_earlier_releases_columns_stay(lab):
     output = interrupted(lab, lab.path / "out", settings=endless(stop="2s"))
-    with open(output.path / "partitions.csv", "a") as table:
-        table.write("7,1000,20")
+    table = output.path / "partitions.csv"
+    table.write_text("".join(",".join(line.split(",")[:18]) + "\n" for line in table.read_text().splitlines())
+                     + "7,1000,20")
     slowlight("resume", output.path)
     assert len({line.count(",") for line in (output.path / "partitions.csv").read_text().splitlines()}) == 1
 
