@@ -9,8 +9,12 @@ namespace {
 
 constexpr size_t kLineBytes = 64;
 
+// This runs before any check of the CPU, which may even lack xgetbv.
 bool has_wide_registers() {
   constexpr uint32_t kVectorStates = 0xe6;
+  uint32_t unused = 0;
+  uint32_t features = 0;
+  if (!__get_cpuid(1, &unused, &unused, &features, &unused) || !(features & bit_OSXSAVE)) return false;
   uint32_t enabled = 0;
   asm volatile("xgetbv" : "=a"(enabled) : "c"(0) : "edx");
   return (enabled & kVectorStates) == kVectorStates;
