@@ -28,3 +28,12 @@ A player that started again would repeat its flows. Giving it only the rest need
 
 **A wrong guess.** A pause of 3 ms held up a ring all-reduce by 3.0 ms with `transport` and `rdma`, but by 4.8 with `tcp` on the model's stack. We blamed its timeouts, yet without any it was 4.9.
 That player gives each flow that piles up a connection of its own. Six then share the link and end together, so the ring's next steps no longer overlap. It is the player's way, and no fault of the pause.
+
+## What a review found
+
+| Fault | Cure |
+|---|---|
+| A periodic pause begins at time zero, before the players had opened their ports. With 700 µs of it on four of eight hosts, the slowest RDMA flow took 8.4 ms and not 0.65. | A pause that begins with a player begins a picosecond later, which is after its timeless start-up. |
+| On the default CPU a pause leaves the running turn only at its end. So a timer of 5 ms of CPU time expired after 2. | Such a timer looks again after the pause. |
+| A pause was CPU time of a thread that backed off, and was idle twice if a sleep ended in it. | Both are booked by the state at its beginning. |
+| After a crash Linux counted received packets from zero, but not sent ones. | All counters begin anew, on both stacks. |

@@ -64,6 +64,7 @@ void Stack::wipe() {
   receive_delay_.flush();
   reassembly_.discard_all();
   tcp_.forget_all();
+  looped_back_ = {};
 }
 
 [[gnu::hot]] void Stack::receive(Inbound packet, const Arrival& arrival) {

@@ -146,6 +146,20 @@ void Nic::discard_waiting() {
   return outages ? outages->awake_from(time) : time;
 }
 
+PacketTotals Nic::sent(uint32_t index) const {
+  const PacketTotals all = relay_ ? relayed_[index].left : handed_over(index);
+  return {all.packets - sent_before_[index].packets, all.bytes - sent_before_[index].bytes};
+}
+
+void Nic::reset_totals() {
+  first_received_ = {};
+  std::ranges::fill(further_received_, PacketTotals{});
+  for (uint32_t index = 0; index < context_.port.config.nics; ++index) {
+    sent_before_[index] = {};
+    sent_before_[index] = sent(index);
+  }
+}
+
 PacketTotals Nic::handed_over(uint32_t index) const {
   if (index == 0) return first_.sent();
   return index < further_.size() && further_[index] ? further_[index]->sent() : PacketTotals{};

@@ -126,10 +126,11 @@ class Nic {
 
   // By the NIC's index. The first counts what still waits in the relay too.
   PacketTotals handed_over(uint32_t index) const;
-  PacketTotals sent(uint32_t index) const { return relay_ ? relayed_[index].left : handed_over(index); }
+  PacketTotals sent(uint32_t index) const;
   const PacketTotals& received(uint32_t index) const {
     return index == 0 ? first_received_ : further_received_[index - 1];
   }
+  void reset_totals();  // of sent() and received()
 
   Activity activity;  // its reader clears it
 
@@ -184,6 +185,7 @@ class Nic {
   bool is_mute_ = false;
   uint32_t in_ring_ = 0;  // the arrivals that wait for the end of a pause, which is then:
   VirtualTime ring_ends_;
+  PacketTotals sent_before_[kHostNicsMax];  // the last reset
 };
 
 }  // namespace slowlight::nic

@@ -51,10 +51,15 @@ void tell_of_goodput_window(std::vector<Launch>& programs, const Context& contex
   }
 }
 
-void tell_of_pauses(std::vector<Launch>& programs, std::span<const Period> pauses) {
+// A player's start-up takes no time, and stands for one long before. So it precedes a pause of that instant,
+// or flows would find its ports closed.
+void ready_players_for_pauses(std::vector<Launch>& programs, std::span<Period> pauses) {
   const Duration longest = std::ranges::max(pauses, {}, &Period::length).length();
   for (Launch& program : programs) {
-    if (program.plays_flows) program.env.push_back(fmt::format("SLOWLIGHT_PAUSE_NS={}", to_ns(longest)));
+    if (!program.plays_flows) continue;
+    program.env.push_back(fmt::format("SLOWLIGHT_PAUSE_NS={}", to_ns(longest)));
+    const auto pause = std::ranges::find(pauses, program.start, &Period::from);
+    if (pause != pauses.end()) pause->from += Duration{1};
   }
 }
 
@@ -114,8 +119,8 @@ void Host::configure() {
   }
   config.has_slowed_nics = packets_.is_slowed();
   if (settings.rdma) config.net.tx_delay -= settings.rdma->pcie_delay;  // the NICs add that
-  const HostOutages outages(experiment, id_);
-  if (!outages.pauses.empty()) tell_of_pauses(programs, outages.pauses);
+  HostOutages outages(experiment, id_);
+  if (!outages.pauses.empty()) ready_players_for_pauses(programs, outages.pauses);
   block_.configure(config, programs, settings.kernel, {outages.pauses, outages.crashes});
   if (doze_ && outages.empty() && may_use("dozing")) doze_->allow();
   port_.in_vain_from = kNever;

@@ -139,8 +139,8 @@ void HostOutput::report_to(Progress& progress, const Traffic* traffic) const {
 }
 
 std::string overwritten(HostId host, std::string_view what) {
-  return fmt::format("h{}'s {} was overwritten: one of its programs writes through a stray pointer", host,
-                     what);
+  return fmt::format(
+      "h{}'s {} was overwritten: one of its programs or modules writes through a stray pointer", host, what);
 }
 
 }  // namespace slowlight::supervisor

@@ -115,11 +115,25 @@ static void* spin(void* unused) {
   return unused;
 }
 
+static volatile sig_atomic_t has_expired;
+static void expire(int signal) { has_expired = signal; }
+
+// Polls until a timer of 5 ms of CPU time expires. Prints the time and the CPU time.
+static void profile(void) {
+  signal(SIGPROF, expire);
+  setitimer(ITIMER_PROF, &(struct itimerval){.it_value = {0, 5000}}, NULL);
+  while (!has_expired) sched_yield();
+  struct timespec used;
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  printf("%ld %ld\n", now(), used.tv_nsec);
+}
+
 int main(int count, char** words) {
   setlinebuf(stdout);
   if (strcmp(words[1], "sink") == 0) sink();
   if (strcmp(words[1], "source") == 0) source(strtol(words[2], NULL, 10), strtol(words[3], NULL, 10));
   if (strcmp(words[1], "waits") == 0) waits();
+  if (strcmp(words[1], "profile") == 0) profile();
   if (strcmp(words[1], "spin") == 0) {
     pthread_t second = 0;
     if (count > 2) pthread_create(&second, NULL, spin, NULL);

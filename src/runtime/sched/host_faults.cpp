@@ -25,16 +25,19 @@ void HostFaults::pause(VirtualTime from) {
 
   note_useful_call();
   const bool was_working = !host.meter.rests();
+  const bool was_in_turn = current.thread && !current.thread->blocked;
   host.meter.rest(from);
   if (host.cores) host.cores->freeze();
+  is_pausing_ = true;
   while (!host.terminated && step(host, until)) {
   }
+  is_pausing_ = false;
   if (host.terminated) until = now();
   host.core.advance_to(until);
   host.paused += until - from;
   if (host.cores) {
     host.cores->thaw();
-  } else if (current.thread && !current.thread->blocked) {
+  } else if (was_in_turn) {
     host.core.leave_out_of_turn(until - from);
     host.joint_wait.start += until - from;
   }
@@ -91,8 +94,10 @@ void HostFaults::restart() {
   state_ = State::kUp;
   crashes_ = crashes_.subspan(1);
   await_crash();
-  this_host().devices[0].nic.discard_waiting();
-  this_host().devices[0].nic.mute(false);
+  nic::Nic& nic = this_host().devices[0].nic;
+  nic.discard_waiting();
+  nic.reset_totals();
+  nic.mute(false);
   schedule_programs();
 }
 

@@ -17,6 +17,9 @@ class HostFaults {
   // Before the programs are scheduled, so that a fault at their time comes first.
   explicit HostFaults(const contract::Outages& outages);
 
+  // Also for the events at a pause's very end. CPU times cannot be read meanwhile.
+  bool is_pausing() const { return is_pausing_; }
+
   // Whenever a thread has gone.
   void settle();
 
@@ -35,6 +38,7 @@ class HostFaults {
 
   std::span<const Period> pauses_, crashes_;  // that are not over
   State state_ = State::kUp;
+  bool is_pausing_ = false;
   bool will_start_programs_ = false;  // which counts as one that is alive
   Timer pause_timer_ = Timer::calling<&HostFaults::pause>(this);
   Timer crash_timer_ = Timer::calling<&HostFaults::on_crash_timer>(this);

@@ -37,14 +37,17 @@ namespace {
 // Runs events until a thread is runnable. One that backs off meanwhile is polling, and so uses the CPU.
 [[gnu::always_inline]] inline void await_runnable(Host& host) {
   const VirtualTime start = host.core.now();
+  const Duration paused_before = host.paused;
   const Waiter* poller = host.backing_off.first();
   if (host.core.runnable.empty()) {
     host.meter.rest(start);
     while (host.core.runnable.empty()) step(host, kNever);
     host.meter.resume(host.core.now());
   }
-  (poller ? static_cast<const ThreadWaiter*>(poller)->thread->cpu_time : host.core.idle_time) +=
-      host.core.now() - start;
+  const Duration passed = host.core.now() - start;
+  const Duration polled = poller ? passed - (host.paused - paused_before) : Duration{};
+  if (poller) static_cast<const ThreadWaiter*>(poller)->thread->cpu_time += polled;
+  host.core.idle_time += passed - polled;
   if (host.load.is_due(host.core.now())) [[unlikely]] {
     host.load.sample(start, start == host.core.now() ? host.core.runnable.count() : 1);
     host.load.sample(host.core.now(), poller ? 1 : 0);

@@ -6,6 +6,7 @@
 
 #include "runtime/cyclic_id.hpp"
 #include "runtime/sched/cores.hpp"
+#include "runtime/sched/host_faults.hpp"
 #include "runtime/signal/signals.hpp"
 
 namespace slowlight::runtime {
@@ -156,6 +157,9 @@ void SignalTimer::arm() {
 }
 
 void SignalTimer::expire(VirtualTime) {
+  const Host& host = this_host();
+  if (host.faults && host.faults->is_pausing() && kind_of_clock(clock) == ClockKind::kCpuTime)
+    return timers().arm(timer, host.devices[0].nic.awake_from(now()) + Duration{1});
   const std::optional<LongDuration> shown = reading();
   if (shown && expiry && *shown >= std::max(*expiry, next_tick)) {
     if (kind_of_clock(clock) == ClockKind::kCpuTime) next_tick = (*shown / kCpuClockTick + 1) * kCpuClockTick;

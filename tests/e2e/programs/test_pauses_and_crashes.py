@@ -38,6 +38,26 @@ def test_a_pause_takes_its_time_from_the_threads(lab, cpu):
     assert paused[3:] == pytest.approx([plain[3], plain[4] - MS], abs=100)
 
 
+@pytest.mark.parametrize("cpu", [*CPUS, {"poll_backoff": 128}])
+def test_a_timer_of_cpu_time_stands_still_in_a_pause(lab, cpu):
+    output = lab.run(pair(program(0, GUEST, "profile"), host=cpu,
+                          faults=fault(0, "pause", at="2ms", until="6ms")))
+    assert numbers(output, 0) == [pytest.approx([9 * MS, 5 * MS], abs=50_000)]
+
+
+def test_a_pause_in_which_a_sleep_ends_is_idle_time_once(lab):
+    output = lab.run(pair(python(0, "import time; time.sleep(1); print(open('/proc/uptime').read())"),
+                          faults=fault(0, "pause", at="500ms", until="2s")))
+    assert [float(word) for word in output.text(0).split()] == pytest.approx([1002, 1002], abs=0.02)
+
+
+@pytest.mark.parametrize("player, host", [("transport", {}), ("tcp", {}), ("rdma", {"rdma": {}})])
+def test_a_player_is_ready_before_a_pause_at_time_zero(lab, player, host):
+    output = lab.run(playing(lab, player, "0,1,9000,200000", host=host,
+                             faults=fault(1, "pause", every="5ms", **{"for": "700us"})))
+    assert 500_000 <= int(output.table("flows.csv")[0]["fct_ns"]) < 520_000 and not drops(output)
+
+
 @pytest.mark.parametrize("stack", STACKS)
 def test_packets_wait_for_a_paused_host_in_a_ring(lab, stack):
     output = lab.run(to_sink("source", 5000, 100, host={"stack": stack}, measure={"goodput": 1},
@@ -113,6 +133,14 @@ def test_a_crash_is_silent_and_the_host_comes_back_with_only_its_disk(lab, host)
     assert output.text(0) == "b'one' []\nb'three'\n"
     assert output.text(1) == "0.0 []\n2.0 ['kept']\n" and output.text(1, "stdout.2") == "02.0\n"
     assert "link_down" not in drops(output)
+
+
+@pytest.mark.parametrize("stack", STACKS)
+def test_an_interface_counts_anew_after_a_crash(lab, stack):
+    output = lab.run(pair(shell(0, f"{GUEST} source 1 100000 >/dev/null; grep eth0 /proc/net/dev"),
+                          host={"stack": stack}, faults=fault(0, "crash", at="1ms", until="2ms")))
+    first, second = (line.split() for line in output.text(0).splitlines())
+    assert first == second and first[10] == "1"
 
 
 @pytest.mark.parametrize("stack", STACKS)
