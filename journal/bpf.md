@@ -55,9 +55,13 @@ So it runs where interrupts are next turned on. The tests hold the reader to 10 
 `bpf_dctcp` against the built-in one gave a mean within 0.03%, but a median 4% higher, and 2,224 of 2,333 flows differed. I suspected its handling of loss.
 With the program loaded in both runs and only the choice differing, all 2,333 are equal: loading draws from the kernel's random numbers.
 
+A lone thread that waited for an AF_XDP ring or a mapped map with no call met the watchdog: a loop is only watched if something could end it,
+and the kernel was not among those things. The tests had missed it because their loop read the clock.
+
 ## Left alone
 
 - A host with several cores has one CPU in its kernel. The other cores' values read as 0, and writing another is refused, which stops `xdp-filter` there.
   Keeping them beside the map would go stale when a program deletes an element.
 - `sock_ops` needs cgroups, in the kernel and as a folder.
 - A map can be frozen while a writable mapping of it exists, where Linux answers `EBUSY`.
+- Generic XDP frees a dropped packet without a reason, as reassembly does, so a fragment's drop is logged as `reassembly`. The counts are right, and the driver's mode names it rightly.

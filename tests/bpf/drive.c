@@ -195,6 +195,7 @@ static void answer_from_socket(bool spins) {
   long answered = 0;
   long refilled = 0;
   struct pollfd door = {xsk_socket__fd(own), POLLIN};
+  while (spins && xsk_cons_nb_avail(&arrived, 1) == 0) continue;  // with no call at all
   for (__u64 heard_ns = now_ns(); now_ns() - heard_ns < kQuietMs * 1000000ULL;) {
     if (!spins && refilled == answered) poll(&door, 1, kQuietMs);
     for (; xsk_ring_cons__peek(&arrived, 1, &at) == 1; ++answered, heard_ns = now_ns()) {

@@ -161,3 +161,21 @@ def test_a_counted_cpu_is_refused(lab):
     file = lab.inputs / "counted.yaml"
     file.write_text(yaml.safe_dump(experiment(program(0, "true"), host=with_bpf() | {"cpu": "counted"})))
     assert "instructions of BPF programs are not counted" in slowlight("kernel", file, status=2).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_a_map_with_a_writable_mapping_cannot_be_frozen(lab):
+    printed, _ = results_of(lab, """
+        array = bpf(0, "5I", 2, 4, 8, 512, 1024)
+        view = mmap.mmap(array, 4096)
+        print(bpf(22, "I", array))""")
+    assert printed == ["-16"]
+
+
+@pytest.mark.parametrize("mode", ["native", pytest.param("skb", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="docs/known-issues.md"))])
+def test_a_fragment_that_xdp_drops_is_discarded(lab, mode):
+    send = "import socket; socket.socket(type=socket.SOCK_DGRAM).sendto(bytes(6000), ('h0', 9))"
+    output = lab.run(experiment(shell(0, f"xdp-filter load --mode {mode} --policy deny eth0; sleep 0.01"),
+                                python(1, send, start="5ms"), host=with_bpf()))
+    assert [row["reason"] for row in output.table("drops.csv.zst")] == ["discarded"] * 2

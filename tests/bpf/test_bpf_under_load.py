@@ -101,6 +101,14 @@ def test_every_datagram_comes_back_whole(lab, seed):
         assert report(output, 0, "answered") == {"answered": 4000, "refilled": 4000}
 
 
+def test_a_lone_program_may_wait_for_its_ring_without_a_call(lab):
+    ask = senders(random.Random(1), "ask", [5], 1000)
+    settings = experiment(program(0, "./drive", "socket", "spin"), *ask, host=with_bpf())
+    output = lab.run(settings)
+    assert report(output, 0, "answered") == {"answered": 1000, "refilled": 1000}
+    assert output.digest == lab.run(settings, "--local", 3).digest
+
+
 @pytest.mark.parametrize("way", ["sieve xdp 5", "socket poll"])
 def test_a_host_that_crashes_under_load_comes_back_without_its_pins_and_programs(lab, way):
     script = f"""ls /sys/fs/bpf; bpftool prog; echo fresh

@@ -1,10 +1,14 @@
 #include "runtime/exec/spin_watch.hpp"
 
+#include <algorithm>
 #include <array>
 #include <bit>
 
 #include "base/random.hpp"
+#include "runtime/bpf.hpp"
 #include "runtime/cpu/operand_address.hpp"
+#include "runtime/fd/file.hpp"
+#include "runtime/memory/address_space.hpp"
 #include "runtime/sched/host.hpp"
 
 namespace slowlight::runtime {
@@ -47,12 +51,19 @@ int64_t index_of_lane(const ResidentState& state, const Effect& effect, size_t l
   return static_cast<int32_t>(word_of_vector(state, effect.indices.vector, lane / 2) >> lane % 2 * 32);
 }
 
+// A BPF map or an AF_XDP ring, which packets and timers change.
+bool shares_memory_with_kernel() {
+  return has_bpf() && std::ranges::any_of(current.space->mappings(), [](const Mapping& mapping) {
+           return mapping.file && mapping.file->kernel_descriptor() >= 0;
+         });
+}
+
 bool could_be_ended() {
   Process& process = this_process();
   const SignalAction& at_end = process.action(SIGTERM);
   return this_host().programs_alive > 1 || process.threads.front() != process.threads.back() ||
          !process.timers.empty() || !this_host().file_owners.empty() ||
-         !(at_end.is_default() || at_end.ignores()) || this_host().terminated;
+         !(at_end.is_default() || at_end.ignores()) || this_host().terminated || shares_memory_with_kernel();
 }
 
 bool watches_device() { return this_host().rdma && this_host().rdma->watches_any(); }
