@@ -126,7 +126,7 @@ bool Balancer::add_to_sample(std::span<const EpochCosts> costs, std::span<const 
 
 // Learns the capacities, and restates the sample in them, so that each partition's time stays what was
 // measured.
-void Balancer::fit() {
+void Balancer::fit(bool proposes) {
   std::vector<double> work = placement_.times(capacities_, sample_.loads);
   std::ranges::transform(work, claimed_, work.begin(), std::multiplies());
   const std::vector<double> ones(claimed_.size(), 1), before = capacities_;
@@ -139,8 +139,8 @@ void Balancer::fit() {
   }
   for (ElementId id = 0; id < placement_.owners.size(); ++id)
     sample_.loads[id] *= capacities_[placement_.owners[id]] / before[placement_.owners[id]];
-  proposal_ =
-      placement_.partitions > 1 ? relieve(layout_, placement_, capacities_, sample_.loads) : placement_;
+  proposal_ = proposes && placement_.partitions > 1 ? relieve(layout_, placement_, capacities_, sample_.loads)
+                                                    : placement_;
 }
 
 bool Balancer::is_slow(PartitionId partition) const {
@@ -260,7 +260,8 @@ Balancer::Remedy Balancer::observe(std::span<const EpochCosts> costs, const Outl
   // An epoch unlike the others may have been a stall, so what is fitted to it has yet to earn anything.
   const bool is_alike = add_to_sample(costs, loads, std::exp(-wall_s / (kMemoryCosts * outlook.shift_s)));
   std::optional<Placement> tried = has_paid && !is_alike ? std::optional(proposal_) : std::nullopt;
-  if (has_paid || std::has_single_bit(sample_.epochs) || sample_.epochs % kRenewEpochs == 0) fit();
+  if (has_paid || std::has_single_bit(sample_.epochs) || sample_.epochs % kRenewEpochs == 0)
+    fit(outlook.proposes);
 
   Remedy remedy{.laggards = find_laggards(costs, wall_s, outlook)};
   has_named_ = !remedy.laggards.empty();

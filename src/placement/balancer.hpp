@@ -33,6 +33,7 @@ class Balancer {
     std::vector<double> spares;    // their capacities, the best first; if there is none, one is imagined
     bool seeks_strongest = false;  // a machine gives way to a stronger spare, though it is all that it claims
     std::set<PartitionId> sharing;  // those whose machine has other workers too
+    bool proposes = true;           // other shares, which takes a tenth of a second on a large network
   };
 
   struct Remedy {
@@ -81,7 +82,7 @@ class Balancer {
   std::vector<double> loads_in(std::span<const EpochCosts> costs) const;
   bool is_like_sample(std::span<const double> loads) const;
   bool add_to_sample(std::span<const EpochCosts> costs, std::span<const double> loads, double kept);
-  void fit();
+  void fit(bool proposes);
   bool is_slow(PartitionId partition) const;
   std::vector<double> stalls_s(std::span<const EpochCosts> costs) const;
   std::vector<PartitionId> worth_leaving(std::span<const Credit> credits, size_t most,

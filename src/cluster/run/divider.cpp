@@ -225,6 +225,7 @@ placement::Balancer::Remedy Divider::balance(std::span<const EpochCosts> costs, 
                                              double left_s) {
   placement::Balancer::Outlook outlook{prospects.shift_s, prospects.move_s, left_s};
   outlook.seeks_strongest = prospects.seeks_strongest;
+  outlook.proposes = !levels_ || !prospects.spares.empty();
   std::map<std::string_view, size_t> workers;  // by machine
   for (const MachineInfo& machine : machines_) ++workers[machine.boot_id];
   for (PartitionId place = 0; place < team_.size(); ++place) {
