@@ -23,7 +23,7 @@ size_t busy_threads() {
 }
 
 void Aside::start(std::function<void()> work) {
-  cpu_s_ = std::async(std::launch::async | std::launch::deferred, [work = std::move(work)] {
+  cpu_s_ = on_thread_or_later([work = std::move(work)] {
     const double before_s = thread_cpu_seconds();
     work();
     return thread_cpu_seconds() - before_s;

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <functional>
 #include <future>
+#include <memory>
 
 namespace slowlight {
 
@@ -15,6 +16,14 @@ size_t busy_threads();
 // all if the system allows no more threads. After an exception no higher index begins, and once all have
 // ended, that of the lowest index is thrown: the same that a plain loop would throw.
 void side_by_side(size_t count, const std::function<void(size_t)>& work, size_t threads = busy_threads());
+
+// Runs `work` on another thread or, if the system allows no more, when its result is asked for. For that,
+// std::async by itself would call what is left of `work` after a move, which has lost all that it owned.
+template <class Work>
+auto on_thread_or_later(Work work) {
+  const auto call = [kept = std::make_shared<Work>(std::move(work))] { return (*kept)(); };
+  return std::async(std::launch::async | std::launch::deferred, call);
+}
 
 // One piece of work at a time on another thread, or else within join(). Its destructor waits for that thread.
 class Aside {

@@ -99,8 +99,8 @@ void FlowResults::update_partial_table() {
   if (!tabling_.valid() && retired_ > tabled_ + (tabled_ < kFewFlows ? 0 : tabled_ / 4)) {
     tabled_ = retired_;
     tabled_to_ = retired_to_;
-    const auto beside = tabled_ < kManyFlows ? std::launch::deferred : std::launch::async;
-    tabling_ = std::async(beside | std::launch::deferred, slowdowns_.rows_later());
+    const auto rows = slowdowns_.rows_later();
+    tabling_ = tabled_ < kManyFlows ? std::async(std::launch::deferred, rows) : on_thread_or_later(rows);
   }
   if (!tabling_.valid() || tabling_.wait_for(0s) == std::future_status::timeout) return;
   summary_.slowdown = tabling_.get();

@@ -49,10 +49,9 @@ class ProcessPool final : public HostPool {
       runners_.emplace_back(context_, hosts_, number, staging_.data());
     nudger_ = std::jthread([this](const std::stop_token& stop) { nudge_runners(stop); });
     // What goes wrong here goes wrong again, and is reported, when a host asks.
-    preparing_ = std::async(std::launch::async | std::launch::deferred,
-                            [this, programs = options.programs, ids = ids_] {
-                              for (const BlobId program : programs) context_.files.fetch(ids.at(0), program);
-                            });
+    preparing_ = on_thread_or_later([this, programs = options.programs, ids = ids_] {
+      for (const BlobId program : programs) context_.files.fetch(ids.at(0), program);
+    });
     start_packs(packs, options.images, options.pages);
     context_.processes.dismiss_zygotes();
   }
@@ -62,9 +61,8 @@ class ProcessPool final : public HostPool {
   void dismiss() override {
     if (freeing_.valid()) return;
     context_.processes.kill_all();
-    freeing_ = std::async(std::launch::async | std::launch::deferred, [this] {
-      side_by_side(block_files_.size(), [&](size_t i) { block_files_[i]->discard(); });
-    });
+    freeing_ = on_thread_or_later(
+        [this] { side_by_side(block_files_.size(), [&](size_t i) { block_files_[i]->discard(); }); });
   }
 
   void run(unsigned thread, std::span<Activation> batch) override {

@@ -28,8 +28,7 @@ class FrameTable {
       if (block_.is_malformed) throw_at_next_row();
       for (std::optional<Bytes> frame; ahead_.size() < ahead_max_ && (frame = file_.next());) {
         ahead_.push_back(
-            std::async(std::launch::async | std::launch::deferred,
-                       [this, frame = std::move(*frame)] { return parsed(file_.rows_of(frame)); }));
+            on_thread_or_later([this, frame = std::move(*frame)] { return parsed(file_.rows_of(frame)); }));
       }
       block_ = {};
       if (ahead_.empty()) break;

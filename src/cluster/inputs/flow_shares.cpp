@@ -126,7 +126,7 @@ void fetch_flows(Traffic& traffic, std::span<const HostId> hosts, Disk& disk, co
     }
     hosts = hosts.subspan(piece.flows.size());
     if (adding.valid()) adding.get();
-    adding = std::async([&traffic, some, flows = std::move(piece.flows)] {
+    adding = on_thread_or_later([&traffic, some, flows = std::move(piece.flows)] {
       for (size_t index = 0; index < flows.size(); ++index) traffic.add_packed(some[index], flows[index]);
     });
   }

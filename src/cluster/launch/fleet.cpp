@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 
+#include "base/side_by_side.hpp"
 #include "base/system.hpp"
 #include "cluster/net/event_loop.hpp"
 #include "cluster/net/token_source.hpp"
@@ -136,8 +137,7 @@ void Fleet::dismiss(bool success) {
   }
   if (launcher_) launcher_->kill_all();
   // Beside the wait for the guests to die, and again for whatever a dying worker still wrote.
-  auto removal =
-      std::async(std::launch::async | std::launch::deferred, [&] { scratch_.remove_if_unneeded(); });
+  auto removal = on_thread_or_later([&] { scratch_.remove_if_unneeded(); });
   launcher_.reset();
   removal.wait();
   scratch_.remove_if_unneeded();
