@@ -86,3 +86,74 @@ Over the real step's first 27 ms, all 16 took 5.3 ms for each link. The four tha
   The steps of time, sequence and brief word are one word, and a run of one flow names its slot once. A descriptor's whole crossing took a tenth fewer samples, in one pair of profiles. It was not timed alone on the machines.
 - **Taking packets in while the round's last frames are awaited** (72c663b5) was dropped. On four one-thread workers 1 ms apart it saved 0.05 ms of a window of 3 or 4, and the compute grew by as much.
 - **A wrong guess:** that adding up the fullest accounts of an aggregation switch's five parts would often end its promise. In the first 85 ms the switches were joined for 0.2 ms.
+
+## The whole step
+
+Zen 5 machines, `--workers 16`, `sync: causal`, seed 70923 and default options, on the sources of 88d5b245. A seventeenth machine ran it alone meanwhile, under strict sync. **Each ran once.** Both verified, with the digest `06fb8de7`, which a machine of 32 cores has too.
+
+| Seconds for each part | 0 to 60 ms | to 120 | to 180 | to 240 | to 300 | **Launch to verified** |
+|---|---|---|---|---|---|---|
+| One machine | 92 | 92 | 91 | 188 | 146 | **615** |
+| 16 machines, of which 4, then 7 and then 6 worked | 112 | 113 | 118 | 117 | 94 | **563** |
+| Their links an exchange | 2.58 | 2.76 | 2.83 | 2.11 | 2.2 | 2.46, in 121,845 windows |
+| All 16, with `--no-rebalance`, afterwards | 221 | | | | | |
+
+**The target of 600 s is met, but 16 machines are only 1.09 times as fast as one.** They win in the all-reduces and lose in the pipeline. Most of the gain over 1,015 s is the engine's: one machine then took 1,589.
+
+| A bare exchange, ms | | Times 121,845, s | The run, over that |
+|---|---|---|---|
+| Among all 16, with 70 kB: before the run; right after; four minutes later | 4.5 to 5.7; 2.6 to 3.2; 6.1 to 6.4 | 320 to 780 | 1.14, by the mean of before and after |
+| Among the six that worked, with 60 kB, five minutes after | 1.2 to 1.7 | 160 | 3.5 |
+
+So the other form of the target, 1.25 times the bare exchanges, holds only against machines that were not used.
+
+**The limit** is one machine's 609 s of epochs, spread evenly, and 100,000 exchanges of three links each. That is 38 + 260 = 300 s on all 16 at their best moment, and 101 + 130 = **231 s** on those six. The run took 2.4 times that.
+
+| Phase | Half of the machines | 90% | The last |
+|---|---|---|---|
+| Joined, s | 0.6 | 0.6 | 0.6 |
+| Ready, s | 1.1 | 1.6 | 1.6 |
+| Sent, in a window of 4.4 ms | 1.6 | 2.1 | 3.2 |
+| Each of 77 checkpoints stored; copied, s | 0.08; 0.22 | 0.08; 0.26 | 0.09; 0.30 |
+| The last epoch, s | 556 | 556 | 556 |
+| Results; verified, s | | | 558; 563 |
+
+| A member's time | s | Share |
+|---|---|---|
+| Computing | 208 | 37% |
+| Census and sending | 41 | 7% |
+| Waiting until 90% have sent | 6 | 1% |
+| Waiting for the last to send | 131 | 23% |
+| Waiting for its frames | 150 | 27% |
+| Checkpoints and shifts; none waited for a disk | 5 | 1% |
+| Between epochs | 14 | 2% |
+| Launch, results and `verify` | 8 | 1% |
+
+The last was last because it began late, awaiting frames or its core (66%), stalled briefly (23%), was slower (7%) or had more work (4%).
+
+**What stands in the way.**
+
+- Half of the time is the exchange and its tail. A loop of six links with two cuts gives no more than three for each, and the busy sixteen took 10.9 ms a window where six or seven calm ones took 4.8.
+- The members compute twice what one machine does. A pipeline's packet is coded twice, and a window of three links has about seven dependent steps, so eight threads are 65 to 75% busy in it.
+- The size of the team follows a model. Nothing between 7 and 16 was tried.
+
+## On one machine
+
+Sixteen local workers against one, on 32 virtual cores (Zen 3), with three seeds in turn. Each seed had one digest.
+
+| Wall ms | One worker | 16, causal | Over one | Target |
+|---|---|---|---|---|
+| The reference, for 2 µs | 2.22; 1.09; 1.09 | 3.31; 1.98; 1.94 | 1.49; 1.82; 1.78 | 1.4: **missed** |
+| A tenth of the step from 2 to 12 ms, for 1 µs | 0.84; 0.89; 1.05 | 1.68; 1.47; 1.64 | 2.00; 1.66; 1.57 | |
+| The same with 100 µs of delay, by `far_machines` | The same | 1.97; 2.00; 1.84 | 2.34; 2.25; 1.76 | 1.6: **missed** |
+
+In the reference's two calm rounds, the sixteen workers' compute alone is 1.23 and 1.34 times one worker's whole time, and waiting for the slowest adds 0.37. The exchange adds only 0.06 to 0.12.
+The step's target was set for the engine without its batches. With the delay its workers compute 0.91 ms, wait 0.39 for the slowest and 0.56 for frames, which one thread of the benchmark carries on the same cores.
+
+**One worker took 1.55 to 1.82 ms with `sync: causal`,** and against that the last row would be 1.08 to 1.19. It does not get [bands](bands.md), though its switches stay joined.
+677b7514 gives it them in one line. It came too late to be tested beyond one digest, and is not in the tree.
+
+## What a crossing costs
+
+The reference's crossing is unchanged: 0.237 of the guests' samples, against 0.239, with three seeds each. So it stays at 0.77 of abcc1e7c's, and **the half is missed.**
+Descriptors are about a fifth of it, and the bodies most of the rest. That is spread over 30 functions, of which the largest, the bodies' encoder, has 14%. With descriptors and that encoder free, it would just reach the half.
