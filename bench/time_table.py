@@ -23,6 +23,8 @@ def read_epochs(folder: Path) -> list[Epoch]:
     epochs: list[Epoch] = []
     with open(folder / "partitions.csv") as table:
         for row in csv.DictReader(table):
+            if "copied_s" not in row:
+                raise SystemExit(f"{folder} was begun by an earlier release, which logged too little")
             if row["partition"] == "0":
                 epochs.append([])
             epochs[-1].append({key: float(value) for key, value in row.items() if key != "shape"})
@@ -40,7 +42,8 @@ def total(teams: list[Epoch], column: str) -> float:
 
 def spread(times: Iterable[float]) -> list[float]:
     ordered = sorted(times)
-    return [ordered[len(ordered) // 2], ordered[(len(ordered) - 1) * 9 // 10], ordered[-1]]
+    most = ordered[(len(ordered) - 1) * 9 // 10]
+    return [min(ordered[len(ordered) // 2], most), most, ordered[-1]]
 
 
 def checkpoint_spreads(epochs: list[Epoch], column: str) -> list[list[float]]:
@@ -121,6 +124,8 @@ def describe_shares(epochs: list[Epoch], teams: list[Epoch], wall_s: float, veri
              "Waiting for the last one's frames": sums["compute_s"] + sums["exchange_s"] - last_s,
              "Saving checkpoints": sums["checkpoint_s"], "Waiting for disks": sums["disk_s"],
              "Shifts": sums["move_s"]}
+    if sums["pacing_s"] > 0:
+        parts["Holding the dilation"] = sums["pacing_s"]
     parts["Between epochs, and recoveries"] = ended_s - began_s - sum(parts.values())
     parts |= {"Launch and set-up": began_s, "Results and `verify`": wall_s + verify_s - ended_s}
     return table(["A member's time", "s", "Share"],

@@ -46,4 +46,8 @@ In a run that allowed that for 5 s in every 10, a round took 25.7 ms with it and
 The price is that a run on separate virtual machines shows all their cores as busy, and `cpu_s` counts that. So does a machine that sits out, while it probes. Where many sit out, they take turns.
 Nothing is warmed on real machines, under a quota that the worker can see, or if the worker leaves cores to others.
 
+**The idle class did not give way as we had assumed.** It does so only within one control group or login session. A busy loop of another session got 1.46 s of 3, and the yielding idle thread beside it as much.
+So each such thread now rests, for 0.1 s and up to 3, once it has lost its core for 40% of the time in which its worker slept (`GivingWay`). A worker's own guests cannot be told from a rival at any other time.
+Beside a rival on each core, three workers' idle threads took 12 to 32% of their cores before, and 1 to 2% since. Machines that probe had also kept warm while a run held its dilation, or awaited its workers.
+
 On 16 machines of eight cores, the training step's window took 12.3 ms beside plain idle spinners and 12.0 without. It already spun, and its machines were calm.

@@ -193,7 +193,7 @@ void SocketCarrier::wait_until(const std::function<bool()>& done, Wait how) {
     if (const auto suspects = wait.tend(waited, paths_)) probe_for_losses(*suspects);
     const auto timeout =
         how == Wait::kShared ? 1ms : std::chrono::ceil<std::chrono::milliseconds>(wait.due() - waited);
-    handle_events(spinner_.spin(start) ? 0 : static_cast<int>(timeout.count()));
+    handle_events(spinner_.spin(start) ? 0 : static_cast<int>(timeout.count()), how);
   }
   if (how == Wait::kAlone && waited.count() > 0)
     usual_wait_ = usual + (std::min(waited, wait.unusual()) - usual) / 8;
@@ -224,9 +224,12 @@ void SocketCarrier::sleep_until(WallClock::time_point time) {
   }
 }
 
-void SocketCarrier::handle_events(int timeout_ms) {
+void SocketCarrier::handle_events(int timeout_ms, Wait how) {
   std::array<epoll_event, kEventsMax> events;
-  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+  const int count = [&] {
+    const IdleClock::Sleep sleep(timeout_ms > 0 && how == Wait::kAlone ? idle_clock_ : nullptr);
+    return epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+  }();
   if (count < 0 && errno == EINTR) return;
   try {
     for (const epoll_event& event :

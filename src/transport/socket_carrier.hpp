@@ -6,6 +6,7 @@
 // others.
 #pragma once
 
+#include "base/idle_clock.hpp"
 #include "transport/dual_path.hpp"
 #include "transport/mesh_door.hpp"
 #include "transport/spinner.hpp"
@@ -25,8 +26,12 @@ class SocketCarrier final : public Carrier {
   size_t unsent_bytes(PartitionId to) const override { return peers_[to].unsent_bytes; }
   bool has_sent_prompt_frames() const override { return prompt_frames_unsent_ == 0; }
   void allow_spinning() override { spinner_.allow(); }
-  // Something else keeps the cores from halting. Before the first wait.
-  void spin_briefly() { spinner_.keep_brief(); }
+  // Something else keeps the cores from halting, and is told when the partition sleeps. Before the first
+  // wait.
+  void spin_briefly(IdleClock& told) {
+    spinner_.keep_brief();
+    idle_clock_ = &told;
+  }
   void keeps_polling(bool does) override;
   void poll() override { handle_events(0); }
   void wait_until(const std::function<bool()>& done, Wait how) override;
@@ -54,7 +59,7 @@ class SocketCarrier final : public Carrier {
   void send_frame(Peer& peer, Frame frame);
   void transmit(Peer& peer);
   void probe_for_losses(Suspects suspects);
-  void handle_events(int timeout_ms);  // waits so long for one
+  void handle_events(int timeout_ms, Wait how = Wait::kShared);  // waits so long for one
   void receive(Connection& connection, bool to_the_end);
   void read_frames(Connection& connection);
 
@@ -62,6 +67,7 @@ class SocketCarrier final : public Carrier {
   PartitionId self_;
   Fd epoll_;
   Spinner spinner_;
+  IdleClock* idle_clock_ = nullptr;
   std::atomic<WallClock::duration> usual_wait_{};  // a moving mean
   std::vector<Peer> peers_;
   std::atomic<size_t> prompt_frames_unsent_ = 0;

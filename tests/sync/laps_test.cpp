@@ -32,6 +32,13 @@ TEST(Laps, the_tail_goes_to_whoever_was_last_though_clocks_differ) {
   EXPECT_EQ(all[20].last_s, 0);
 }
 
+TEST(Laps, half_of_two_members_is_the_sooner) {
+  std::vector<EpochCosts> all = costs();
+  note_finishes(std::span(all).subspan(2, 2));
+  EXPECT_NEAR(all[2].half_s, 80 * 0.002, 1e-3);
+  EXPECT_EQ(all[2].most_s, all[2].half_s);
+}
+
 TEST(Laps, a_late_start_counts_as_a_members_own_time) {
   const std::vector<EpochCosts> all = costs();
   const auto times_s = own_times_s(std::span(all).first(20));

@@ -117,6 +117,7 @@ void CoreGauge::probe(const std::stop_token& stop, int core) {
   while (!stop.stop_requested()) {
     const WallDuration every = is_hurried_ ? kFirstProbesEvery : kProbeEvery;
     if (steady_now() < probes_until_.load()) {
+      const IdleClock::Work at_work(told_);
       speeds_ += speed_of_this_thread();
       bursts_ += 1;
     }

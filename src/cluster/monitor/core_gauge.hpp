@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/idle_clock.hpp"
 #include "base/time.hpp"
 
 namespace slowlight {
@@ -46,7 +47,7 @@ class CoreGauge {
     double watched_s_ = 0;
   };
 
-  explicit CoreGauge(uint32_t threads) : threads_(threads) {}
+  explicit CoreGauge(uint32_t threads, IdleClock* told = nullptr) : threads_(threads), told_(told) {}
 
   // On the process's first thread. If it `skips`, the time since the last call does not count.
   Reading read(bool probes, bool skips);
@@ -57,6 +58,7 @@ class CoreGauge {
   void probe(const std::stop_token& stop, int core);
 
   uint32_t threads_;
+  IdleClock* told_;  // of the bursts
   Forecast forecast_;
   std::optional<Counts> last_;
   std::map<int, std::pair<double, double>> by_thread_;  // queued and ran

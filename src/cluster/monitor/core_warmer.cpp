@@ -25,6 +25,11 @@ constexpr double kOfWarmLoss = 0.6, kExcessSecondsMax = 0.05;
 // Unless it had lasted for so long, it is then tried ever more rarely.
 constexpr double kLastingSeconds = 3, kRestSecondsMax = 30;
 
+// A rival gets half of the core or more, in whole time slices. A network's tunnel takes less, and more
+// briefly.
+constexpr WallDuration kJudgeEvery = 100ms, kSliceMin = 700us, kGiveWayMax = 3s;
+constexpr double kRivalsShareMin = 0.4;
+
 WallDuration steady_time() { return std::chrono::steady_clock::now().time_since_epoch(); }
 
 bool is_virtual() {
@@ -51,6 +56,15 @@ void CoolingRule::observe(double stolen_s, double wall_s) {
   }
   cools_ = !cools_ && warm_loss_ > kLossMin;
   spell_s_ = spell_stolen_s_ = 0;
+}
+
+WallDuration GivingWay::observe(WallDuration idle, bool is_lost) {
+  idle_ += idle;
+  if (is_lost) lost_ += idle;
+  if (idle_ < kJudgeEvery) return 0s;
+  rest_ = lost_ > kRivalsShareMin * idle_ ? std::clamp(3 * rest_, kJudgeEvery, kGiveWayMax) : 0s;
+  idle_ = lost_ = 0s;
+  return rest_;
 }
 
 CoreWarmer::CoreWarmer(bool allowed) {
@@ -85,9 +99,18 @@ void CoreWarmer::warm(const std::stop_token& stop, size_t place) const {
   Cores::pin(pthread_self(), cores_[place]);
   if (const sched_param priority{}; sched_setscheduler(0, SCHED_IDLE, &priority) != 0) return;
   const bool may_cool = cores_.size() == 1 || (place > 0 && place <= (cores_.size() + 3) / 4);
+  GivingWay giving_way;
+  WallDuration rests_until{}, idle = idle_clock_.read();
+  uint64_t displaced = 0;
   while (!stop.stop_requested()) {
-    const bool is_wanted = steady_time() < until_.load() && !(may_cool && cools_);
+    const WallDuration now = steady_time();
+    const bool is_wanted = now >= rests_until && now < until_.load() && !(may_cool && cools_);
     is_wanted ? void(sched_yield()) : std::this_thread::sleep_for(kLookEvery);
+    const WallDuration idle_before = std::exchange(idle, idle_clock_.read()), took = idle - idle_before;
+    const uint64_t displaced_before = std::exchange(displaced, thread_switches().displaced);
+    if (is_wanted)
+      rests_until =
+          steady_time() + giving_way.observe(took, took > kSliceMin && displaced != displaced_before);
   }
 }
 

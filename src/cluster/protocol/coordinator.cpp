@@ -57,7 +57,8 @@ void Coordinator::tick(WallDuration elapsed) {
   if (awaits_vote_) go_on();
   if (settings_.picks_team)
     gauger_.tick(incarnation_, executor_.now(), is_given_out() ? assignment_.team() : placement::Team{},
-                 phase_ == Phase::kRunning && epochs_.is_settled());
+                 phase_ == Phase::kRunning && epochs_.is_settled(),
+                 /*is_pressed=*/is_given_out() && !epochs_.holds_dilation());
   if (phase_ == Phase::kRunning) cast_understudies(pool_, workers_, assignment_, checkpoint_copier_);
   if (is_given_out()) prober_.tick(incarnation_, elapsed);
   // Only a recovery may change sides: the other side may be unable to fetch the checkpoint of a move.

@@ -44,6 +44,7 @@ class EpochDriver {
   void order();
   // The placement is past its first epoch, in which hosts start and caches fill, and no shift is under way.
   bool is_settled() const { return is_warm_ && !run_.moves.shift(); }
+  bool holds_dilation() const { return dilation_.holds_wanted(); }
 
   // Returns whether the epoch has now ended everywhere.
   bool on_finished(PartitionId partition, message::Finished finished);

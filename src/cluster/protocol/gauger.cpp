@@ -24,11 +24,14 @@ std::map<std::string_view, size_t> Gauger::workers_by_machine() const {
 }
 
 void Gauger::tick(Incarnation incarnation, WallDuration now, std::span<const PartitionId> team,
-                  bool is_settled) {
+                  bool is_settled, bool is_pressed) {
   has_been_settled_ &= is_settled;
   if (now < due_ || workers_.members().size() < kGaugedMin) return;
   due_ = now + kGaugeEvery;
   const bool skips = !std::exchange(has_been_settled_, is_settled);
+  if (std::exchange(members_, workers_.members().size()) < workers_.members().size())
+    warms_until_ = now + kTurn;
+  const bool warms = is_pressed || now < warms_until_;
   auto counts = workers_by_machine();
   const size_t idle = workers_.members().size() - std::min(team.size(), workers_.members().size());
   const size_t turns = team.empty() ? 1 : std::max<size_t>(1, idle / std::max(team.size(), kProbingMin));
@@ -39,7 +42,8 @@ void Gauger::tick(Incarnation incarnation, WallDuration now, std::span<const Par
     const bool probes =
         !plays && (siblings == 1 ? place++ % turns == 0 : member.machine.robbed > kRobbedToProbe);
     if (siblings <= kSiblingsMax && (plays || probes))
-      pool_.send(id, {incarnation, message::Gauge{now, probes, plays && skips, probes && siblings == 1}});
+      pool_.send(
+          id, {incarnation, message::Gauge{now, probes, plays && skips, warms && probes && siblings == 1}});
   }
 }
 

@@ -11,8 +11,10 @@ class Gauger {
   // The references outlive it.
   Gauger(WorkerPool& pool, RunWorkers& workers) : pool_(pool), workers_(workers) {}
 
-  // `team` has the partitions at work, if the run is given out.
-  void tick(Incarnation incarnation, WallDuration now, std::span<const PartitionId> team, bool is_settled);
+  // `team` has the partitions at work, if the run is given out. Those that probe keep their cores warm only
+  // while the run `is_pressed` for time, and for the first readings after a worker has joined.
+  void tick(Incarnation incarnation, WallDuration now, std::span<const PartitionId> team, bool is_settled,
+            bool is_pressed);
   void on_gauged(WorkerId worker, const message::Gauged& gauged, WallDuration now);
 
   // Whether a first choice among the machines would still be blind.
@@ -23,7 +25,8 @@ class Gauger {
 
   WorkerPool& pool_;
   RunWorkers& workers_;
-  WallDuration due_{};
+  WallDuration due_{}, warms_until_{};
+  size_t members_ = 0;             // at the last question
   bool has_been_settled_ = false;  // since the last question
 };
 

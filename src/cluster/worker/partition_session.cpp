@@ -60,7 +60,11 @@ void PartitionSession::load_inputs() {
 
 void PartitionSession::on_thread(std::function<void()> work, Done done) {
   resting_ = false;
-  thread_.run(std::move(work), [this, done = std::move(done)](const JobResult& result) {
+  auto told = [&clock = surroundings_.warmer.idle_clock(), work = std::move(work)] {
+    const IdleClock::Work at_work(&clock);
+    work();
+  };
+  thread_.run(std::move(told), [this, done = std::move(done)](const JobResult& result) {
     resting_ = true;
     done(result.error);
   });
@@ -97,7 +101,7 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
   run_.emplace(experiment, *carrier_, surroundings_.times, briefing_.placement, self_, threads,
                briefing_.start);
   if (is_far() && surroundings_.warmer.is_allowed()) {
-    carrier_->spin_briefly();
+    carrier_->spin_briefly(surroundings_.warmer.idle_clock());
     run_->rely_on_warm_cores();
   }
   run_->keep_shape(briefing_.shape, briefing_.parks_bodies);

@@ -305,8 +305,8 @@ class WorkerProcess final : private Membership {
       io_};  // apart from the job queues, in which this worker may be waiting for the asker's disk
   DiskWatch watch_{io_, disk_};
   const uint32_t threads_ = options_.threads > 0 ? options_.threads : usable_cores();
-  CoreGauge gauge_{threads_};
   CoreWarmer warmer_{CoreWarmer::suits(threads_)};
+  CoreGauge gauge_{threads_, &warmer_.idle_clock()};
   Worker worker_;
   Allegiance allegiance_{disk_, executor_, coordinator_address_,
                          [this](const Message& reply) { send(reply); }};

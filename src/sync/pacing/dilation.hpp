@@ -101,6 +101,7 @@ class DilationController {
 
   // For EpochOrder::dilation: never below what the experiment asks for, and zero if it asks for none.
   double target() const { return target_; }
+  bool holds_wanted() const { return wanted_ > 0 && target_ == wanted_; }
 
   // For EpochOrder::exchange_s. One slow exchange may have been a pause.
   double exchange_s() const { return std::min(last_exchange_s_, earlier_exchange_s_); }

@@ -75,7 +75,8 @@ void note_finishes(std::span<EpochCosts> all) {
   for (size_t window = 0; window < laps.front().size(); ++window) {
     std::ranges::transform(laps, sent_s.begin(), [&](const auto& own) { return own[window].sent_s; });
     const size_t last = std::ranges::max_element(sent_s) - sent_s.begin();
-    const double half_s = quantile(sent_s, 0.5), most_s = quantile(sent_s, kMost * (1 - 1.0 / team.size()));
+    const double most_s = quantile(sent_s, kMost * (1 - 1.0 / team.size()));
+    const double half_s = std::min(median(sent_s), most_s);
     for (EpochCosts* member : team) {
       member->half_s += weight * half_s;
       member->most_s += weight * most_s;
