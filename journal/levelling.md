@@ -40,4 +40,5 @@ With 256 pods a levelled round takes 40 ms, which is 3,300. The rest is the 3 s 
 
 - **A first team** had a quarter of the machines at least, for their memory. Sixteen now do, if each host can have about 10 MB. The reference starts on 16 of 499, and would have started on 125.
 - **A steady epoch** runs on to 900 exchanges in place of 300, and still to 4 s at most. On 16 machines an epoch's end had cost 30 ms in each second.
+- **A dear shift** had to repay within 25 s, so one of 17 s never could. After one of 11 s, a member that was stopped for nine tenths of the time stayed for the 80 s that we watched. A gain is now taken to last for four shifts at least.
 - **A pipeline's racks** are dealt afresh at each shift, since taking single racks would undo the dealing.

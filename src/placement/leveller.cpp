@@ -33,8 +33,9 @@ constexpr double kUntried = 1.1, kTheftSeconds = 0.01, kExposedSeconds = 0.02;
 constexpr double kDelaySecondsMax = 0.05;
 // Finer steps than so many for each member gain nothing.
 constexpr size_t kUnitsPerMemberMax = 8;
-// A gain lasts for about so long, and must repay its shift so many times within that.
-constexpr double kGainLastsSeconds = 25, kRepayments = 1.5;
+// A gain lasts for about so long, and must repay its shift so many times within that. But a large loss
+// is not borne for ever because a shift is dear.
+constexpr double kGainLastsSeconds = 25, kGainLastsShifts = 4, kRepayments = 1.5;
 
 double mean_of(std::span<const double> values) {
   return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
@@ -196,7 +197,8 @@ std::optional<Placement> Leveller::observe(const Placement& placement, const Epo
       model.best_loads(load / std::min<size_t>(outlook.units, kUnitsPerMemberMax * team.size()));
   const bool has_paid = earnings_.add(gain_of(best), wall_s, outlook.shift_s);
   const auto repays = [&](double gain) {
-    return gain * std::min(outlook.left_s, kGainLastsSeconds) >= kRepayments * outlook.shift_s;
+    const double lasts_s = std::max(kGainLastsSeconds, kGainLastsShifts * outlook.shift_s);
+    return gain * std::min(outlook.left_s, lasts_s) >= kRepayments * outlook.shift_s;
   };
   if (!has_paid || !repays(gain_of(best))) return std::nullopt;
 

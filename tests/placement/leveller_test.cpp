@@ -66,7 +66,7 @@ struct Imagined {
       }
       laps_s[0][7] += std::exchange(pause_s, 0);
       const auto divide = [this](auto shares, auto own) { return regroup(layout, placement, shares, own); };
-      if (auto next = leveller.observe(placement, {machines, costs, laps_s}, {0.5, left_s, 16, divide})) {
+      if (auto next = leveller.observe(placement, {machines, costs, laps_s}, {shift_s, left_s, 16, divide})) {
         placement = std::move(*next);
         shifts.push_back(epoch);
       }
@@ -83,7 +83,7 @@ struct Imagined {
   Placement placement = place(layout, std::vector(8, 1.0), loads, SyncMode::kCausal)
                             .among_all(std::vector<PartitionId>{0, 1, 2, 3, 4, 5, 6, 7}, 10);
   Leveller leveller{loads};
-  double pause_s = 0, left_s = 1000;
+  double pause_s = 0, left_s = 1000, shift_s = 0.5;
 };
 
 TEST(Leveller, a_machine_that_turns_slow_is_relieved_at_once_by_the_calmer_that_sits_out) {
@@ -93,6 +93,14 @@ TEST(Leveller, a_machine_that_turns_slow_is_relieved_at_once_by_the_calmer_that_
   run.slowness[3] = 4;
   EXPECT_THAT(run.run(20), ElementsAre(Le(1)));
   EXPECT_THAT((std::array{run.pods_of(3), run.pods_of(8), run.pods_of(9)}), ElementsAre(0, 0, 2));
+}
+
+TEST(Leveller, a_lasting_loss_pays_even_for_a_dear_shift) {
+  Imagined run;
+  run.shift_s = 30;
+  run.slowness[3] = 4;
+  EXPECT_THAT(run.run(100), ElementsAre(testing::Gt(2)));
+  EXPECT_EQ(run.pods_of(3), 0U);
 }
 
 TEST(Leveller, neither_a_pause_nor_the_end_of_a_run_moves_anything) {
