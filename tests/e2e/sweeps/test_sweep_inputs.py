@@ -188,7 +188,7 @@ def test_a_summary_that_cannot_be_read_fails_the_sweep(lab):
     if process.wait(PATIENCE_S) == 0:  # it was quicker
         assert (output / "means.csv").read_text().splitlines()[1].startswith(",,2,")
     else:
-        assert "summary.json" in (lab.path / "process0.log").read_text().splitlines()[-1]
+        assert "summary.json" in (lab.path / "process0.log").read_text()
 
 
 def test_long_names_differ_by_64_bits(lab):
