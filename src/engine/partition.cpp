@@ -37,7 +37,7 @@ Partition::Partition(const Experiment& experiment, const Layout& layout, supervi
       switches[id] = make_switch_element(network, id);
     }
   }
-  if (coupling == Coupling::kByHorizons && owns_all() && layout.whole_switches())
+  if (coupling == Coupling::kByHorizons && owns_all() && network.form->whole_switches())
     coupling = Coupling::kByBands;
   regroup({});
 }
