@@ -3,8 +3,8 @@
 
     bench/time_table.py out --verify-s 12.5 --exchange-ms 3.1
 
-The limit is the run's compute at the pace of its median machine, spread evenly over all that worked, and
-one exchange for each round: `--exchange-ms`, from bare_exchange, or else the run's quickest empty one.
+The limit is the run's own compute, spread evenly over those that worked or over all, and one exchange for
+each of its rounds: `--exchange-ms`, from bare_exchange, or else the run's quickest empty one.
 """
 import argparse
 import csv
@@ -85,14 +85,17 @@ def table(head: list[str], rows: Iterable[Iterable[object]]) -> str:
     return "".join(f"| {' | '.join(line)} |\n" for line in cells)
 
 
-def describe_limit(teams: list[Epoch], wall_s: float, exchange_ms: float | None) -> str:
-    rounds, most = total(teams, "windows"), max(map(len, teams))
-    work_s = sum(sum(row["packets"] for row in team) * median(map(pace, team)) for team in teams)
+def describe_limit(teams: list[Epoch], machines: int, wall_s: float, exchange_ms: float | None) -> str:
+    rounds, sizes = total(teams, "windows"), sorted({len(team) for team in teams})
+    work_s = sum(row["compute_s"] for team in teams for row in team)
     exchange_ms = exchange_ms or 1e3 * min(total([team], "latency_s") for team in teams)
-    limit_s = work_s / most + rounds * exchange_ms / 1e3
-    return (f"It took {wall_s:.0f} s, or {wall_s / limit_s:.2f} times the limit of {limit_s:.0f} s: "
-            f"{work_s / most:.0f} s of compute on each of {most} machines, and {rounds:,.0f} exchanges of "
-            f"{exchange_ms:.1f} ms.\n")
+    exchanges_s = rounds * exchange_ms / 1e3
+    worked = f"{sizes[0]} to {sizes[-1]}" if len(sizes) > 1 else sizes[0]
+    rows = ([size, work_s / size, exchanges_s, limit_s, wall_s / limit_s]
+            for size in sorted({sizes[-1], machines}) for limit_s in [work_s / size + exchanges_s])
+    return (f"It took **{wall_s:.0f} s,** and {worked} of the {machines} machines worked.\n\n"
+            + table(["Spread over", "Compute, s", f"{rounds:,.0f} exchanges of {exchange_ms:.1f} ms, s",
+                     "The limit, s", "The run over that"], rows))
 
 
 def describe_phases(epochs: list[Epoch], teams: list[Epoch], wall_s: float, verify_s: float) -> str:
@@ -142,8 +145,7 @@ def main() -> None:
     teams = [team for team in map(team_of, epochs) if team]
     wall_s = json.loads((arguments.folder / "summary.json").read_text())["wall_s"]
     causes = causes_of_tail(teams)
-    print(f"Of {len(epochs[0])} machines, {min(map(len, teams))} to {max(map(len, teams))} worked.",
-          describe_limit(teams, wall_s + arguments.verify_s, arguments.exchange_ms))
+    print(describe_limit(teams, len(epochs[0]), wall_s + arguments.verify_s, arguments.exchange_ms))
     print(describe_phases(epochs, teams, wall_s, arguments.verify_s))
     print(describe_shares(epochs, teams, wall_s, arguments.verify_s))
     tail_s = max(sum(causes.values()), 1e-9)

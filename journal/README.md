@@ -27,6 +27,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Where the time goes, on 64 and on 499 machines](where-the-time-goes.md)
 - [Warm cores, and a host's quota](warm-cores.md)
 - [Levelling many machines](levelling.md)
+- [Many machines: the targets, and what stands in their way](many-machines-at-their-bound.md)
 - [Eight hundred machines](eight-hundred-machines.md)
 - [Launching and restoring a thousand workers](a-thousand-workers.md)
 - [Overlapping causal rounds: built, and dropped](overlapping-rounds.md)

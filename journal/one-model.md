@@ -33,4 +33,4 @@ The laws were applied by hand to the mean round on 16 separate machines. That of
 | 16,384 hosts on one | 9,400 | 14,254 to 20,250 | **Missed** by a third or more. The measurements are of an earlier release and sitting. |
 | The reference on one | 2,700 | 2,863 to 4,815 | Likewise earlier |
 
-So the aim of 25% is not shown. `plan` samples a lone machine itself where it can, but `bench/plan_accuracy.py` has not been run with this model.
+So the aim of 25% is not shown. `plan` samples a lone machine itself where it can. [A later sitting](many-machines-at-their-bound.md#the-targets) has both measured again.
