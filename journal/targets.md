@@ -1,6 +1,6 @@
 # Targets
 
-Of models 11 to 13. Earlier ones are in the pages on [abcc1e7c](targets-of-model-10.md) and [0efd1d1c](targets-of-model-7.md).
+Of models 11 to 14. Earlier ones are in the pages on [abcc1e7c](targets-of-model-10.md) and [0efd1d1c](targets-of-model-7.md).
 
 ## No known wrong answer
 
@@ -40,13 +40,13 @@ Of models 11 to 13. Earlier ones are in the pages on [abcc1e7c](targets-of-model
 | One way to watch a thread | [Met](observers.md). 346 digests stay. The rehearsal remains outside, since its steps are undone. |
 | Named states | [Built](named-states.md) for the run, the worker and the standby. `Leader`, `Coordinator`, `Resumer` and `Worker` keep their flags. The run's results and room, and `Allegiance`, are not simulated. |
 | Old models live in `src/earlier` | The flags are gone. A few virtual steps remain for it to override. |
-| Those four leave `src/` no longer | **Missed** by about 280 lines, all of them the named states'. The other three give 0, 0 and −3. |
+| Those four leave `src/` no longer | **Missed** by about 280 lines, all of them the named states'. The other three give 0, 0 and −3. A second reading found [nothing there to delete](named-states.md). |
 | `--machines` uploads 26 MB | 26.1 MB, for 107 |
-| CI takes under 25 minutes | The checks now run side by side, slow tests go last, and each suite records its durations. It took 19.6 minutes on b4e2bc81. No check was moved into a unit test. |
+| CI takes under 25 minutes | @CI@ |
 | No digest moves | Met for each seam by itself, as above, and for the shelf by the pinned results |
 | The reference and 25 ms of the training step are no slower | [Met](speed-of-model-11.md): 0.91 and 0.77 of the time. `tcp-10ms` takes 0.90, and `rdma` 0.98. |
 | 1,000 workers launch twice as fast | Met: 6.1 times |
-| They restore five times as fast | **Missed:** 2.4 times, from 2.12 s to 0.88. The shelf's 20 was against b8686d2. Dialling is about half of what is left. New progress came no sooner. |
+| They restore five times as fast | **Missed:** 2.4 times, from 2.12 s to 0.88. [Dialling is 54% of the rest](a-thousand-workers.md#what-stands-between-24-and-five-times), so only keeping connections through a recovery could reach five. That was not built. |
 
 ## Many machines
 
@@ -76,58 +76,57 @@ The machines were noisy, and each figure is of one or two runs: see [the calm ma
 
 ## The engine
 
-Gains are over abcc1e7c. Those of one core are in CPU time, with three seeds on a busy machine: see [idle laws](idle-laws.md), which also has the floor that the other parts set.
-Those of 32 cores are single runs of [a build with counters](bands.md), but for the first 25 ms and the reference, which are [medians of builds from commits](speed-of-model-13.md).
+Gains are over abcc1e7c. Those of one core are in CPU time, with three seeds on a busy machine: see [RDMA on one core](rdma-on-one-core.md), which has each case's profile.
+Those of 32 cores are [from launch to verified, on a quiet machine](speed-of-the-final-build.md).
 
 | Case | Target | Gain |
 |---|---|---|
-| The whole step on 32 cores | 3, with 85% busy | **Not shown.** It takes 271 s and is 80% busy, but abcc1e7c was not run. A tenth of it gains 2.8. |
-| Its first 25 ms | 4 | Met: 4.1, and 3.3 in the worst round |
-| The narrow step | 4 | **Missed:** 2.12 to 2.37. Free NICs would give 3.4. |
-| Sprayed NSCC; the experts | 2.5 | **Missed:** 1.56 to 1.60; 2.11 to 2.47 |
-| `rdma`; `rdma-polling` | 2.5 | **Missed:** 1.95 to 1.98; 1.73 to 1.81, where free NICs would give 2.3 |
-| An own transport | 1.8 | **Missed** by default: 1.47 to 1.57. A law that declares itself idle gets 2.11 to 2.30. |
-| Web search over RDMA; `rdma-rpcs` | 1.8; 1.5 | **Missed:** 1.27 to 1.39; 1.15 to 1.21, where free NICs would give 1.45 |
-| `rdma-fresh` | 1.1 | 1.08 to 1.10 |
-| The reference | 1.1 | **Missed:** 0.98. **It is 10% slower than model 12,** in every round, and the cause is not known. The suspects are 9c315942's rule for trading cores and f3f71ca5. |
-| htsim; HPCC's ns-3 | 15; 30 | Met: 38 to 50. ns-3 was not run. |
-| 131,072 NICs | 15 minutes and 32 GB | Met: 492 s and 28.4 GB |
+@ENGINE@
+| The narrow step | 4 | **Missed:** 2.37 to 2.40. Free NICs would give 3.7, and switches and hosts have flat profiles. |
+| Sprayed NSCC; the experts | 2.5 | **Missed:** 1.56 to 1.61, since its law must see every packet; 2.30 to 2.34 |
+| `rdma`; `rdma-polling` | 2.5 | **Missed:** 2.09 to 2.16; 2.26 to 2.30. Over half of each is switches. |
+| An own transport | 1.8 | Met: 2.32 to 2.44, with each build's copy of `dcqcn.c`, once that is compiled |
+| Web search over RDMA; `rdma-rpcs` | 1.8; 1.5 | **Missed:** 1.35 to 1.38; 1.20 to 1.23, of which the player alone is 36% |
+| htsim; HPCC's ns-3 | 15; 30 | Met: 38 to 50. **Missed:** [22 to 25 with DCQCN, and 13 to 14 with HPCC](beside-ns-3.md). |
+| Unison | | 14 and 17 times as fast on four busy cores, against one run of it |
 
-Switches do not forward in columns, since those by AVX2 (7292f7c2) gained nothing, and the audit still goes by packet.
+Other workloads gain less, in one run each: requests with large replies 1.26, storage 1.17, flapping links 1.35, and web search with polling 1.06.
+Switches do not forward in columns, since those by AVX2 (7292f7c2) gained nothing. [A hop takes 45 ns](cheaper-hops.md), and an audit that cost nothing would gain 4%, so it still goes by packet.
+Model 13's reference was 10% slower than model 12's. The cause was [the rule for trading cores](trading-cores.md), and is mended.
 
 ## Dear hosts
 
-Against abcc1e7c, on a few cores of a busy machine, and not on 4,096 hosts. Equal runs differed by a fifth or more.
+Against abcc1e7c. Unless a row says otherwise, these are CPU times of 128 or 512 hosts on a busy machine. Two pages show what bounds them: [Linux's hosts](linux-hosts-at-their-bound.md), and [the others](bounds-of-sparse-and-threaded-hosts.md).
 
 | Target | Result |
 |---|---|
-| `linux-10ms`: twice as fast, in 0.65 of the memory | **[Missed](cheaper-kernel-hosts.md):** 1.35 and 1.03, in 0.87. On 4,096 hosts and 32 quiet cores it is 1.11 times as fast as model 12. Kernels that share processes would gain 1.21 more, before the cost of confining them. |
-| HomaModule: twice as fast, in half; the whole 100 ms runs | **Missed:** 1.38 and 1.27, in 0.61. The whole would take 109 GB by proportion, and was not run. |
+| `linux-10ms`: twice as fast, in 0.65 of the memory | On 4,096 hosts and 32 quiet cores, the memory is met at 0.60. **The speed is missed,** at 1.23 to 1.45. It would take no real kernel, and no copy of a received byte. |
+| HomaModule: twice as fast, in half; the whole 100 ms runs | **Missed:** 1.36 to 1.40, in 0.50 to 0.51. The whole ran on 128 hosts only, and would take 94 GB on 4,096. |
 | Go, three times | Met: 4.2, and 6.5 on 32 quiet cores |
-| Rings on counted cores take at most 1.5 times the release's time | Met for a token ring: 1.44, from 50. **Missed** for a pipeline of rings, at 2.9, and two threads that sort, at 5.7. |
-| Spinning mutilate costs at most three times blocking | Met: 1.4, from 11.5. The 75 was not reproduced. eRPC and testpmd were not profiled. |
-| Open MPI's start: 2.5 times, in 0.4 of the memory | [3.0 times, by the launcher](starting-mpi.md), in one pair against model 12. The memory is **missed,** since UCX itself writes most of it. |
+| Rings on counted cores take at most 1.5 times the release's time | **Missed:** a token ring 1.44 on AMD and 1.8 on Intel, from 50; a pipeline of rings 2.9 and 4.9; two threads that sort 5.7 and 9.2. Noting accesses for free would leave 1.7, 2.4 and 3.6 on Intel. |
+| Spinning mutilate costs at most three times blocking | Met: 1.4, from 11.5, with model 13. The 75 was not reproduced. An idle testpmd is skipped. eRPC is not, since its pacer writes every 0.5 µs. |
+| Open MPI's start: 2.5 times, in 0.4 of the memory | [3.0 times, by the launcher](starting-mpi.md), in one pair against model 12. The memory is **missed,** since UCX itself writes most of it. Sharing equal pages would give 0.44. Packing them would give 0.18, and was not built. |
 | An all-reduce on 1,024 ranks | Met, with shorter queues in UCX: 58 GB |
-| A closed-loop service, 1.7 times | **[Missed](sparse-runs.md):** 1.2. On Linux's stack 1.1 on one core, and 0.65 to 0.8 on four that were overloaded. |
+| A closed-loop service, 1.7 times | **Missed:** 1.03 to 1.11 on 32 quiet cores, and **0.93 to 0.98 on Linux's stack, which is slower.** That machine had no protection keys. On one core it is 1.11 and 1.25, and a free real kernel would give 1.66 and 1.68. |
 | ngtcp2, usrsctp and Python, 1.35 times | **Missed,** with no gain. [It cannot be reached that way](bound-of-translated-code.md): with no checks and no count they gain 1.10 to 1.23. |
 
 ## Waves, and results that scale
 
-Each figure is of one run on shared cores: see [waves](waves-and-silence.md), [long runs](long-runs.md) and [results](serial-results.md).
+Each figure is of one run on shared cores: see [waves](waves-and-silence.md), [long runs](long-runs.md), [results](serial-results.md) and [the ends of runs](ends-of-runs.md).
 
 | Target | Result |
 |---|---|
 | 16 of 32 workers killed lose under twice the wave's length | Met: 18.9 s of 32 at one a second, and 8.9 to 10.6 of 16 at two. Two runs that were struck 3 s after their start went back to time zero. |
 | One silent loss every 14 s leaves 60% | Met: 64 to 70% |
 | 100 of 1,000 lost keep a checkpoint in 99% | Met: 99.75%, in a unit test of the places |
-| After 50,000 epochs, twice the memory, files and takeover | 1.3 and 1.5 times. **The takeover is missed,** at 2.0 to 2.2 or 1 s, and at 3.3 on a busier machine. |
-| A calm run is 2% slower at most | Hidden by noise of 20% |
-| The step takes 3 s from its last epoch to verified | **Not shown.** With all its flows but small sizes it took 3.3 s for 7.3, and `verify` has become quicker since. |
-| 65,536 hosts spend 6 s outside the epochs | **Missed.** On one busy machine the set-up takes 2 s, and the end 7.5 to 11, for 19. |
-| A sweep of 2,000 tiny runs takes 0.7 GB, and starts again at once | **Missed:** 0.72 to 0.84 GB by proportion. A hundred start again in 1.7 s, for 2.9. |
+| After 50,000 epochs, twice the memory, files and takeover | Met: 1.3 and 1.5 times, and a takeover of 0.43 s against 0.38 and 0.48. The heir has 50 MB, against 22. |
+| A calm run is 2% slower at most | **Not shown** for whole runs, in noise of 20%. The coordinator, storing and pauses took 2.3 and 2.9 core-seconds, against 2.3 and 3.1. |
+| The step takes 3 s from its last epoch to verified | **Narrowly missed:** 3.2 s, for 12, on 32 quiet cores |
+| 65,536 hosts spend 6 s outside the epochs | @ENDS@ |
+| A sweep of 2,000 tiny runs takes 0.7 GB, and starts again at once | **Missed:** 0.79 GB, of which the files that users read take 0.67. Runs that are left begin after 4.2 core-seconds, and auditing all for the report takes 27 s. |
 | A job shows its progress | Met |
-| 100 million flows: the first commit in 10 s, and 2 GB at the coordinator | [7.5 s on a quiet machine](lists-made-as-read.md), with 1.4 GB of disk. The coordinator had 0.04 GB then, and 0.67 after the rows of 72 million unplayed flows. No such run was played to its end. |
-| Workers draw flows as they come due, and make the rows; records describe themselves | **Not built** |
+| 100 million flows: the first commit in 10 s, and 2 GB at the coordinator | @FLOWS@ |
+| Workers draw flows as they come due, and make the rows; records describe themselves | **Not built.** [A row costs 1 µs, where its flow costs 26](ends-of-runs.md#the-rows-hold-nothing-up), and none of 96 epochs waited for rows. |
 | A wave, a power cut and a partition on 64 separate machines | Met, once: six recoveries, and the undisturbed digest. There was no standby. |
 
 ## Real transports, and own switches
@@ -142,8 +141,9 @@ Each figure is of one run on shared cores: see [waves](waves-and-silence.md), [l
 | `iperf3 -6` agrees with arithmetic | [Met](ipv6.md) within 0.3% on both stacks, at 1 Gb/s |
 | PLB shortens a permutation whose paths collide | By 19 to 44% in the four seeds that collide, with 3 rounds before a rehash. The two others take 30% longer, and Linux's default of 12 never fired. |
 | MPI's launcher; PyTorch on 16 hosts, to the native loss | [Met](starting-mpi.md), within 2.3 parts in ten million. PyTorch ran on one worker only. |
-| Hosts that differ | Clocks, except on hosts that play flows, and drawn delays and costs of packets. Drawn `call_cost`, pauses and crashes are not ported. |
-| BPF | Not begun |
+| Hosts that differ | Clocks, except on hosts that play flows; drawn delays and costs of packets; [pauses and crashes](pauses-and-crashes.md). A drawn `call_cost` is not ported. |
+| `bpf_dctcp` gives the built-in one's flow times within 2% | [Met](bpf.md): all 2,333 are equal if both runs load the program. If only one does, the means differ by 0.03% and the medians by 4%. |
+| `xdp-filter` drops a port, which the drop log shows | Met, on hosts of one core: its counter equals the log's rows. `tc` and AF_XDP's copy mode work too. |
 | ECMP, CONGA and ConWeave rank as in ns-3, within 10%, in a fifth of its time | [Met](own-switches.md#against-conweaves-simulator) at both loads, in a tenth of the time, but that CONGA at 80% is 7 to 14% higher. The comparison found a bug in our ConWeave. |
 | Stock `ib_write_bw` under ConWeave is in order | Met, once: 22 reroutes |
 | One digest on 4,096 hosts, on 16 workers and after a kill | Met for all four examples, under both kinds of sync, with short traffic |
@@ -151,7 +151,16 @@ Each figure is of one run on shared cores: see [waves](waves-and-silence.md), [l
 | Drawn hooks' verdicts match the trace, and a hook's bug fails by name | Met, on 24 seeds and for 11 kinds |
 | `replay --gdb` stops in a switch | Met, with `--switch` |
 
-Issue 71, the last check, is not begun.
+## The manual and the last check
+
+| Target | Result |
+|---|---|
+| A README, rules with examples, a page of symptoms, a glossary | [Written](the-manual.md). The manual has 45,000 words for 56,600, without the page of settings, and the changelog 4,700 for 17,400. Tests check the installed links and the quoted messages. |
+| Each figure is of this build | **In part.** The peers' tables are of models 7 to 14, and HomaModule's of model 6, as those pages say. The counted CPU's and LogGOPSim's were not measured again. |
+| The record check on the final code | @RECORD@ |
+| From a fresh clone, as an ordinary user | Met on f78e8f8a: `make run` and `make test`. Its `.deb`, unpacked elsewhere, ran and verified 2 ms of the reference, and not the whole. |
+| The final build against abcc1e7c, 3037dbd and the peers | [Measured](speed-of-the-final-build.md). `reference-10ms` is 5.7 times as fast as with 3037dbd. The peers are above. |
+| Where the time goes | [On many machines](where-the-time-goes.md), [the step on 16](the-step-on-16-machines.md#the-whole-step), and [on 32 cores](time-on-32-cores.md) |
 
 ## Checks
 
@@ -199,10 +208,26 @@ The changed fault tests had a second reader. `cost_model_test` no longer pins an
 With five to seven runnable threads for each core, four fault tests failed, and were not changed. In two, a worker was left out as slow. In one, a robbed machine could not be told from the others.
 In the last, `status` showed the summary's older commit while a deleted `committed/` was being rebuilt.
 
+### Of model 14
+
+Models that did not write them read and tried the changes: about 130 settings with pauses and crashes, 946 drawn experiments on the fabric and the NIC, 236 polling loops, 60 cases of BPF, and nine runs of many machines with faults. They found these, which are fixed:
+
+- A pause at time zero lost a player's packets, and made a flow 13 times too slow. CPU timers ran during a pause. Linux kept half of its counters through a crash.
+- Where no thread could start, a piece of work was run without what it owned. A coordinator then aborted with a meaningless message, and a worker could have dropped flows. The release has this too.
+- Warm cores took half a core from other users. The Leveller never shifted once a shift was dear.
+- A lone thread that polled a BPF map met the watchdog. A processor without XSAVE got SIGILL in place of a message.
+
+**No independent test** has tried those fixes themselves, but for the record check on 8d07d397. Nor has one tried bands for a lone causal worker, beyond 426 drawn runs that we compared with model 13.
+Not tried at all: the rule for trading cores against the old one on separate machines; pauses beside traces or Homa; BPF on separate machines.
+
+The changed fault tests had a second reader. @READER@ `test_a_summary_that_cannot_be_read_fails_the_sweep` now takes its message from any line, and not only the last.
+**One failure is unexplained.** Under heavy load, the robbed worker of `test_many_separate_machines_are_levelled_and_give_the_undisturbed_results` once died with no message, and the run recovered. Thirteen further runs did not show it.
+
 ## Noticed and left alone
 
 - **Ideals** ignore `rate` faults, which show as slowdown. `host.rdma` adds its stated delays, so variants must agree on it. Where a detour is quicker than the paths of fewest hops, a `down` fault lowers the ideal.
-- **Baselines.** Among NICs of unequal rates `dcqcn` and `nscc` favour the faster, and the NIC's `hpcc` can settle at 2 to 1, as their published laws do. Swift's base does not follow a `rate` fault.
+- **Baselines.** `ndp` at 800 Gb/s, where its host drops packets, takes 1.18 times too long in one incast, since it now waits for a timeout.
+  Among NICs of unequal rates `dcqcn` and `nscc` favour the faster, and the NIC's `hpcc` can settle at 2 to 1, as their published laws do. Swift's base does not follow a `rate` fault.
   Not measured again: `ndp` against htsim, `homa` against DCTCP, and `sctp`'s largest incast.
 - **Waits.** A training step still begins with flows of one byte. A flow uses one pair of NICs, so a built-in ring gains nothing from equal links. With several NICs, an old player on a host without waiting flows exits with no word of `SLOWLIGHT_STARTS`.
   A flow that starts early is caught only if it ends sooner than the links allow. A host that reports one end only can be a mere warning beside faults.
@@ -213,18 +238,22 @@ In the last, `status` showed the summary's older commit while a deleted `committ
   On one free core, loops that only spin or yield get equal time whatever their niceness. A rate of `rdtsc` is not followed across a computation of under 131,072 instructions, or after an instruction's eighth pair.
 - **Recovery.** A flipped bit that a checkpoint keeps, and that crashes the worker, still aborts the run. Ids in measurements and completions are not checked before the commit.
 - **Hidden inputs on another machine.** After `resume`, a miss in a neighbouring folder aborts the run even if that folder only gained another file. git stops its upward search at the working folder, as it did. A killed writer can leave `identity.json.N.tmp`.
-- **Many machines.** Working ahead does not cover PFC, planes or over 64 workers. One sitting's exchange of 80 ms with 65,536 hosts is unexplained. A census's bytes still grow with the workers. The cut is fixed for an incarnation.
-  Losing a worker that sits out costs a whole recovery. A slow disk on such a worker, and a first team that lacks memory, have no test. One run of 16 workers with a robbed one committed nothing in 20 s, unexplained.
+- **Many machines.** Working ahead does not cover PFC, planes or over 64 workers. Head starts end at the first reroute, and placement does not count on them. One sitting's exchange of 80 ms with 65,536 hosts is unexplained. A census's bytes still grow with the workers. The cut is fixed for an incarnation.
+  Losing a worker that sits out costs a whole recovery. One run of 16 workers with a robbed one committed nothing in 20 s, unexplained.
 - **Shifts.** With fresh RDMA payloads one grew from 0.14 to 1.06 s as a run went on. `events.log` announces a shift that may then be given up.
-- **Waves.** A `resume` that is killed before it restores is not counted in `recoveries`. A further loss keeps the fetched checkpoint, but not the restored hosts or the connections. The least wait for a silent worker grows with `--failure-timeout`. A takeover still reads every segment once. Four and five copies were not timed.
+- **Waves.** A `resume` that is killed before it restores is not counted in `recoveries`. A further loss keeps the fetched checkpoint, but not the restored hosts or the connections. The least wait for a silent worker grows with `--failure-timeout`. Four and five copies were not timed.
 - **Sweeps.** Damage in place to a shared input hits all runs. `verify` and `pack` name it, but starting the sweep again does not.
 - **DPDK and verbs.** The port has no timestamps or `rte_flow`, and only DPDK 22.11 was tried. TAS and its application, spinning on counted cores, cost about 1,400 core-seconds for a host's second.
   Unreliable connections have no congestion control under `hpcc`, `swift` and `nscc`. A statically linked verbs program gets neither the extended verbs nor the names of refusals. No load of `tests/faults` has DPDK or own switches.
-- **IPv6.** The bundled players use IPv4, yet `sctp`'s times move by 0.5% with `host.ipv6`, unexplained. There are no link-local addresses, and extension headers other than the fragment's are carried unread.
+- **IPv6.** The bundled players use IPv4. There are no link-local addresses, and extension headers other than the fragment's are carried unread.
 - **Dear hosts.** Counted hosts do not skip a loop that sets a `timerfd`. Processes that share a mapping, and threads with niceness, are still about 100 times slower on counted cores. gdb cannot read a payload's page that Linux's stack has only noted.
   Open MPI's polling over TCP is not skipped, nor the 400 ms loop with which conda's MPI libraries start. A graph of waits is still a real file.
-  A counted CPU skips no loop if `call_cost` is below 1 ns. A module's build can read files unnoticed through a tool that it compiles. If the first host that `mpi` lists does not run it, nothing starts and nothing says so.
+  A counted CPU skips no loop if `call_cost` is below 1 ns.
   `verify` passes some edits of `job_flows.csv` whose hash is forged too, as it did.
+- **Protection keys** do not stop a module's wild jump. A machine without them pays about 2% of Linux's time for packed memory.
+- **Pauses.** A program that starts inside one has no socket for the packets that waited. A paused DPDK receiver that overflows its ring is warned of as limited by its CPU.
+- **BPF** has no `sock_ops`, cgroup or tracing programs, no counted CPU, and per-CPU maps only on one core. All are refused by name. `xdp-bench` and `xdpdump` fail, and there is no `/proc/self/fdinfo`.
+- **Commands.** A `--token-file` that is a pipe fails with a raw error. A program that was copied without its `guests` folder finds iproute2's `rdma`, and its message misleads.
 - **Own switches.** CONGA and ConWeave know a path by its first link only, and the backpressure example does not pause NICs.
 
 ## Remainders without a script

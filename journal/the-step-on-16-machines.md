@@ -150,8 +150,8 @@ Sixteen local workers against one, on 32 virtual cores (Zen 3), with three seeds
 In the reference's two calm rounds, the sixteen workers' compute alone is 1.23 and 1.34 times one worker's whole time, and waiting for the slowest adds 0.37. The exchange adds only 0.06 to 0.12.
 The step's target was set for the engine without its batches. With the delay its workers compute 0.91 ms, wait 0.39 for the slowest and 0.56 for frames, which one thread of the benchmark carries on the same cores.
 
-**One worker took 1.55 to 1.82 ms with `sync: causal`,** and against that the last row would be 1.08 to 1.19. It does not get [bands](bands.md), though its switches stay joined.
-677b7514 gives it them in one line. It came too late to be tested beyond one digest, and is not in the tree.
+**One worker took 1.55 to 1.82 ms with `sync: causal`,** and against that the last row would be 1.08 to 1.19. It did not get [bands](bands.md), though its switches stay joined.
+It has them since 8d07d397. 426 drawn runs of one causal worker then gave model 13's digests and tables.
 
 ## What a crossing costs
 
