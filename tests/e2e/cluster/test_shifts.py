@@ -178,6 +178,7 @@ def test_all_take_part_if_the_first_team_lacks_memory(lab):
     machines = Machines(lab)
     for name in range(4):
         machines.add(name, prefix=[*OWN_NAME, f"machine{name}", "prlimit", f"--as={needed_mb - 1}000000"])
+    expected = results(lab.run(settings))  # first, since each run writes the experiment's file
     output = machines.start(settings, 4)
-    assert_whole(output, results(lab.run(settings)))
+    assert_whole(output, expected)
     assert "2 of the 4 workers start" in events(output) and "so all now take part" in events(output)

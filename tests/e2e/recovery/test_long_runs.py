@@ -13,7 +13,8 @@ def test_joined_epochs_are_verified_and_mended_from_the_workers(lab, expected):
     for name in range(2):
         machines.add(name)
     options = "--listen", machines.address, "--workers", 2, "--epoch", "1ms"
-    output = lab.start(loaded(), *options, env=WITH_TOKEN)
+    # An epoch lasts some exchanges at least, so a quicker pace leaves a slow machine too few.
+    output = lab.start(loaded(dilation=4000), *options, env=WITH_TOKEN)
     ledger = output.path / "committed"
     while_alive(output, lambda: (ledger / "001100.manifest").exists())
     output.process.send_signal(signal.SIGINT)
