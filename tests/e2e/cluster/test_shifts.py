@@ -170,11 +170,11 @@ def test_a_machine_that_sits_out_and_has_a_slow_disk_is_left_out(lab):
 def test_all_take_part_if_the_first_team_lacks_memory(lab):
     """Each of four machines has just too little address space for one of the two pods."""
     skip_without_own_names()
-    settings = flow_experiment("50us", sync="causal", topology=fat_tree(2, 2, 32))
+    settings = flow_experiment("50us", sync="causal", topology=fat_tree(2, 2, 2))
     refused = lab.start(settings, "--local", 2, "--threads", 1, prefix=["prlimit", "--as=4000000000"])
     assert refused.process.wait() == 2
     [log] = lab.path.glob("process*.log")
-    needed_mb = int(re.findall(r"64 hosts on this worker need (\d+) MB of address space", log.read_text())[0])
+    needed_mb = int(re.findall(r"4 hosts on this worker need (\d+) MB of address space", log.read_text())[0])
     machines = Machines(lab)
     for name in range(4):
         machines.add(name, prefix=[*OWN_NAME, f"machine{name}", "prlimit", f"--as={needed_mb - 1}000000"])
