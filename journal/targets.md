@@ -50,29 +50,33 @@ Of models 11 to 14. Earlier ones are in the pages on [abcc1e7c](targets-of-model
 
 ## Many machines
 
-The machines were noisy, and each figure is of one or two runs: see [the calm machines](calm-machines.md), [inside a round](inside-a-round.md), [the first profile](sixty-four-machines.md) and [the cut by planes](cut-by-planes.md).
+The machines were noisy, and each figure is of one to four runs. [One page](many-machines-at-their-bound.md) sets them beside a bare program on the same machines. See also [the step](the-step-on-16-machines.md) and [the cut by planes](cut-by-planes.md).
+**Warm cores and levelling show no gain of a whole run over model 13,** with 16,384 or 65,536 hosts.
 
 | Target | Result |
 |---|---|
-| Where a round goes on 64 machines | Found: machines whose cores the hypervisor takes, cores that slept between windows, and trades with stolen cores. Mending the last two took a round on 16 machines from 21.8 to 15.1 ms. |
-| 16,384 hosts: 64 machines twice as fast as 16 | **Missed:** 1.55, and 1.74 with a draft in another sitting. Each is one run against four sets of 16. |
-| The reference is never slower on 64 | Level: 1.00 under causal sync, where one set of 16 was 8% faster, and 1.13 under strict. It runs on the calmest 16. |
-| 65,536 hosts: a third of the dilation | 0.19, in one pair over 2.24 ms that was stopped and not verified, and in the release's worst sitting |
-| There, 55% in compute, and five minutes | **Missed:** 42%, and about ten minutes by extrapolation |
-| A round takes 1.2 times a bare exchange | Not judged: none was timed beside it. |
+| Where a round goes on 64 machines | [Found](warm-cores.md): halted virtual cores wake slowly, and a host's quota freezes machines that never halt. With 65,536 hosts, some rounds' 80 ms of late frames are still unexplained. |
+| 16,384 hosts: 64 machines twice as fast as 16 | **Missed:** 1.54 and 1.46, and with two drafts 0.97 and 1.26. The bare program gains 1.11. |
+| The reference is never slower on 64 | Met under causal sync, at 1.30 times as fast. Level under strict: 1.08, but three of four sets of 16 were 2 to 7% faster. |
+| 65,536 hosts: a third of the dilation | **Missed:** 0.62 and 0.42, in verified pairs over 3 ms. An earlier pair's 0.19 was unverified, and in the release's worst sitting. |
+| There, 55% in compute, and five minutes | **Missed:** 17 and 19%, and 38% in another sitting. The whole was not run, and would take 9 to 17 minutes. The bare program has 39% at most, and needs 343 s. |
+| A round takes 1.2 times a bare exchange | Met for the reference, at 0.97. With 16,384 hosts it is 0.98 to 1.32. **Missed** with 65,536: 1.9 to 2.6. |
 | Jitter averages out | **Missed.** Working ahead hides the exchange, but adds a fifth to the compute: 1.05, 0.97 and 0.89 times the speed on 8, 15 and 29 machines. A run uses it only where it wins. |
 | No gap at epochs and checkpoints | 2 to 5% in full epochs, and 6 to 15% over short runs |
-| Three links an exchange by planes, or two while cores pause | Met: 2.99, and 1.98 to 2.00 in the step's first 12 ms at full size |
-| The reference on 16 local workers takes 1.4 times one worker's time under causal sync, and 2.0 under strict | **Missed** at 1.48, and met at 1.91 |
-| A crossing costs half | **Missed:** 0.77 |
+| Three links an exchange by planes, or two while cores pause | Met: 2.99. While cores pause, head starts give 2.85 to 2.97. |
+| The reference on 16 local workers takes 1.4 times one worker's time under causal sync, and 2.0 under strict | @LOCAL@ |
+| A tenth of the step on 16 local workers, with 100 µs of delay, takes 1.6 times one worker's | **Missed:** 1.76 to 2.34, against an engine that has its batches |
+| A crossing costs half | **Missed:** 0.77. Free descriptors and a free encoder of bodies would just reach it. |
 | Dealt racks | Built. Three pairs gave 0.86, 1.68 and 1.15, so the gain is not shown. |
-| A slow link or disk beside a spare costs 15% | [Met on four workers](nobody-waits.md) by model 12, in single runs: 0.91 for 10 Mb/s, 1.11 for flapping, and 0.93 to 1.00 for slow syncs. Sixteen were not timed. |
-| A third or a quarter of a core, with no spare, costs 15% | **Not shown.** That worker sits out within about 3 s. Four workers on a busy machine took 0.74 to 1.95 times as long, where arithmetic gives 1.33. |
-| A rack moves while the others keep their state | Built, and a machine sits out with no restore. A shift took 0.5 s, or 4 s with 65,536 hosts. |
-| One model for `plan` and `--workers auto` | [Built](one-model.md). `plan`'s accuracy was not measured again. |
-| That model predicts the curves within 25% | **Not shown.** From 16 machines it is 5% low on 64, and a third or more too low on one. |
+| A slow link or disk beside a spare costs 15% | In single runs, [met on four workers](nobody-waits.md) by model 12. On sixteen it is met for 10 Mb/s, at 1.12, and **missed** for flapping, at 1.39, and slow syncs, at 2.61, which is unexplained. |
+| A third or a quarter of a core, with no spare, costs 15% | **Missed** on four workers, at 1.30 to 1.72, where arithmetic allows 1.2 at best. Sixteen took 0.96, 1.12, 1.27 and 1.36. |
+| A rack moves while the others keep their state | Built, and a machine sits out with no restore. A shift took 0.5 s, or 1.2 to 2.0 s with 65,536 hosts. |
+| One model for `plan` and `--workers auto` | [Built](one-model.md). `plan` was 0 to 27% too slow in five cases. |
+| That model predicts the curves within 25% | **Missed:** 15 to 39% low on 64 machines, and 30 to 50% low on one |
 | The step takes three minutes on a LAN of 64 | Projected only, at 87 s or more |
-| The step on 16 machines; a core that is taken away within a machine | Not begun |
+| The whole step on 16 machines takes 600 s | Met, once: 563 s. But **one such machine takes 615 s,** and only four to seven of the 16 worked. The run took 3.5 times their bare exchanges. |
+| A core that is taken away within a machine holds up no window | [Not reachable against a hypervisor](stolen-cores.md): 95% of the loss is within tasks that have begun. Against another program, trades remove two thirds. |
+| The whole reference on many machines | 111 s on 64 of four cores, and 307 s on 499 of one, with a pause. Sixteen worked in each. We could not have 800. |
 
 ## The engine
 
@@ -122,7 +126,7 @@ Each figure is of one run on shared cores: see [waves](waves-and-silence.md), [l
 | After 50,000 epochs, twice the memory, files and takeover | Met: 1.3 and 1.5 times, and a takeover of 0.43 s against 0.38 and 0.48. The heir has 50 MB, against 22. |
 | A calm run is 2% slower at most | **Not shown** for whole runs, in noise of 20%. The coordinator, storing and pauses took 2.3 and 2.9 core-seconds, against 2.3 and 3.1. |
 | The step takes 3 s from its last epoch to verified | **Narrowly missed:** 3.2 s, for 12, on 32 quiet cores |
-| 65,536 hosts spend 6 s outside the epochs | @ENDS@ |
+| 65,536 hosts spend 6 s outside the epochs | **Missed:** 15.6 and 13.2 s on 64 machines, for abcc1e7c's 31 and 23. The hosts' files alone need 2.5 s on four cores. |
 | A sweep of 2,000 tiny runs takes 0.7 GB, and starts again at once | **Missed:** 0.79 GB, of which the files that users read take 0.67. Runs that are left begin after 4.2 core-seconds, and auditing all for the report takes 27 s. |
 | A job shows its progress | Met |
 | 100 million flows: the first commit in 10 s, and 2 GB at the coordinator | @FLOWS@ |
