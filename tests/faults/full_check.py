@@ -105,7 +105,7 @@ def test_one_fault_of_each_kind_and_then_a_takeover(stage, expected_with, load):
     give_notice(stage, 1)
     run.reach(0.32)
     stage.cut(2)
-    stage.outage("2 cut", 2)
+    stage.outage("2 cut", 2, for_good=True)
     stage.wait_for_status(lambda now: now["recoveries"] > 0)
     run.reach(0.4)
     stage.heal(2)

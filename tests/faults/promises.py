@@ -191,18 +191,32 @@ def furthest_clock(clocks, wall):
     return next(reversed(furthest.values()), 0)
 
 
+def without_the_sequel(timeline, outage):
+    """The clocks and statuses, less those of a run that has gone on without a machine, once it may."""
+    if "may_be_given_up" not in outage:
+        return timeline.clocks, timeline.statuses
+    known = {each["incarnation"] for each in timeline.clocks if each["wall"] <= outage["from"]}
+    sequel = [each for each in timeline.clocks if each["incarnation"] not in known]
+    given_up = min((each["wall"] for each in sequel), default=0)
+    if given_up < outage["may_be_given_up"]:
+        return timeline.clocks, timeline.statuses
+    return ([each for each in timeline.clocks if each["incarnation"] in known],
+            [each for each in timeline.statuses if each["answered"] < given_up])
+
+
 def time_freezes_in_an_outage(timeline):
     """An outage is a stretch of wall time in which a machine was down, and not yet given up."""
     window = bound_ns(timeline, max(int(epoch["lookahead_ns"] or 0) for epoch in timeline.epochs))
     for outage in timeline.outages:
         before = furthest_clock(timeline.clocks, outage["from"])
-        after = max((each["clock_ns"] for each in timeline.clocks
+        clocks, statuses = without_the_sequel(timeline, outage)
+        after = max((each["clock_ns"] for each in clocks
                      if outage["from"] < each["wall"] <= outage["to"]), default=before)
         if not 0 < before < timeline.summary["virtual_ns"] - window:
             yield f"{outage} did not fall within the run"
         if after - before > window:
             yield f"the furthest clock went from {before} to {after} ns during {outage}"
-        for status in timeline.statuses:
+        for status in statuses:
             if outage["from"] <= status["asked"] and status["answered"] <= outage["to"]:
                 if status["state"] == "running" and not outage.get("only_links"):
                     yield f"status said running during {outage}"

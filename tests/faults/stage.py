@@ -31,6 +31,7 @@ EXPERIMENT = (HERE / "experiment.yaml", "--set", "variant=quick", "--set", f"fol
 # Paced, so that the faults find the run still going on the fastest machine.
 PACED = ("--set", "dilation=1000")
 BRISK = ("--epoch", "100ms", "--checkpoint-every", "400ms")
+RIDDEN_OUT_S = 2
 TIMEOUT_S = 4
 TIMEOUT = ("--failure-timeout", f"{TIMEOUT_S}s")
 PATIENT = ("--failure-timeout", "60s")
@@ -239,8 +240,14 @@ class Stage:
         self.mounts.append(self.disk(name))
         return self.real_disks[name]
 
-    def outage(self, what, seconds, after=SETTLE_S, **marks):
-        """Lets a fault last, and notes that no clock may move from `after` on."""
+    def outage(self, what, seconds, after=SETTLE_S, for_good=False, **marks):
+        """Lets a fault last, and notes that no clock may move from `after` on.
+
+        If a worker is lost `for_good`, the run may begin anew without it, but only after the pause that is
+        always ridden out.
+        """
+        if for_good:
+            marks["may_be_given_up"] = time.time() + RIDDEN_OUT_S
         time.sleep(after)
         start = time.time()
         time.sleep(seconds)
