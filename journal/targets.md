@@ -42,7 +42,7 @@ Of models 11 to 14. Earlier ones are in the pages on [abcc1e7c](targets-of-model
 | Old models live in `src/earlier` | The flags are gone. A few virtual steps remain for it to override. |
 | Those four leave `src/` no longer | **Missed** by about 280 lines, all of them the named states'. The other three give 0, 0 and −3. A second reading found [nothing there to delete](named-states.md). |
 | `--machines` uploads 26 MB | 26.1 MB, for 107 |
-| CI takes under 25 minutes | @CI@ |
+| CI takes under 25 minutes | **Missed on a slower machine.** It took 19.6 minutes on b4e2bc81, and 22.4 on c2e60ded. On an Intel machine of 2.1 GHz, a fresh clone of 8d07d397 took over 24, beside other work. No check was moved into a unit test. |
 | No digest moves | Met for each seam by itself, as above, and for the shelf by the pinned results |
 | The reference and 25 ms of the training step are no slower | [Met](speed-of-model-11.md): 0.91 and 0.77 of the time. `tcp-10ms` takes 0.90, and `rdma` 0.98. |
 | 1,000 workers launch twice as fast | Met: 6.1 times |
@@ -64,7 +64,7 @@ The machines were noisy, and each figure is of one to four runs. [One page](many
 | Jitter averages out | **Missed.** Working ahead hides the exchange, but adds a fifth to the compute: 1.05, 0.97 and 0.89 times the speed on 8, 15 and 29 machines. A run uses it only where it wins. |
 | No gap at epochs and checkpoints | 2 to 5% in full epochs, and 6 to 15% over short runs |
 | Three links an exchange by planes, or two while cores pause | Met: 2.99. While cores pause, head starts give 2.85 to 2.97. |
-| The reference on 16 local workers takes 1.4 times one worker's time under causal sync, and 2.0 under strict | @LOCAL@ |
+| The reference on 16 local workers takes 1.4 times one worker's time under causal sync, and 2.0 under strict | **Missed:** 1.70 and 2.14, in single runs. Model 13 had 1.48 and 1.91: one worker has become faster, and sixteen have not. |
 | A tenth of the step on 16 local workers, with 100 µs of delay, takes 1.6 times one worker's | **Missed:** 1.76 to 2.34, against an engine that has its batches |
 | A crossing costs half | **Missed:** 0.77. Free descriptors and a free encoder of bodies would just reach it. |
 | Dealt racks | Built. Three pairs gave 0.86, 1.68 and 1.15, so the gain is not shown. |
@@ -85,7 +85,11 @@ Those of 32 cores are [from launch to verified, on a quiet machine](speed-of-the
 
 | Case | Target | Gain |
 |---|---|---|
-@ENGINE@
+| The whole step on 32 cores | 3, with 85% busy | Met, in one pair: over 4.4, and 89% busy. It takes 201 s, and abcc1e7c was stopped after 900. |
+| Its first 25 ms | 4 | Met: 4.4 and 4.7 |
+| The reference | 1.1 | **Missed:** 1.10 and 0.99. [Its racks cost what they did](time-on-32-cores.md#the-reference), and threads are 93 to 95% busy under load. |
+| `rdma-fresh` | 1.1 | **Missed, and slower:** 0.95 and 0.99 to verified, and 1.00 and 1.04 in CPU time. It was not profiled. |
+| 131,072 NICs | 15 minutes and 32 GB | Met by [a laboratory build of model 13](bands.md#against-abcc1e7c): 492 s and 28.4 GB. It was not run again from a commit. |
 | The narrow step | 4 | **Missed:** 2.37 to 2.40. Free NICs would give 3.7, and switches and hosts have flat profiles. |
 | Sprayed NSCC; the experts | 2.5 | **Missed:** 1.56 to 1.61, since its law must see every packet; 2.30 to 2.34 |
 | `rdma`; `rdma-polling` | 2.5 | **Missed:** 2.09 to 2.16; 2.26 to 2.30. Over half of each is switches. |
@@ -129,7 +133,7 @@ Each figure is of one run on shared cores: see [waves](waves-and-silence.md), [l
 | 65,536 hosts spend 6 s outside the epochs | **Missed:** 15.6 and 13.2 s on 64 machines, for abcc1e7c's 31 and 23. The hosts' files alone need 2.5 s on four cores. |
 | A sweep of 2,000 tiny runs takes 0.7 GB, and starts again at once | **Missed:** 0.79 GB, of which the files that users read take 0.67. Runs that are left begin after 4.2 core-seconds, and auditing all for the report takes 27 s. |
 | A job shows its progress | Met |
-| 100 million flows: the first commit in 10 s, and 2 GB at the coordinator | @FLOWS@ |
+| 100 million flows: the first commit in 10 s, and 2 GB at the coordinator | Met: [7.5 s](lists-made-as-read.md). Played whole, they took 1.43 GB at the coordinator, 15.9 GB of disk, and 107 s to verified. |
 | Workers draw flows as they come due, and make the rows; records describe themselves | **Not built.** [A row costs 1 µs, where its flow costs 26](ends-of-runs.md#the-rows-hold-nothing-up), and none of 96 epochs waited for rows. |
 | A wave, a power cut and a partition on 64 separate machines | Met, once: six recoveries, and the undisturbed digest. There was no standby. |
 
@@ -161,7 +165,7 @@ Each figure is of one run on shared cores: see [waves](waves-and-silence.md), [l
 |---|---|
 | A README, rules with examples, a page of symptoms, a glossary | [Written](the-manual.md). The manual has 45,000 words for 56,600, without the page of settings, and the changelog 4,700 for 17,400. Tests check the installed links and the quoted messages. |
 | Each figure is of this build | **In part.** The peers' tables are of models 7 to 14, and HomaModule's of model 6, as those pages say. The counted CPU's and LogGOPSim's were not measured again. |
-| The record check on the final code | @RECORD@ |
+| The record check on the final code | No lost data and no wrong answer: [see below](#of-model-14). It leaves out ssh, Slurm and separate machines. |
 | From a fresh clone, as an ordinary user | Met on f78e8f8a: `make run` and `make test`. Its `.deb`, unpacked elsewhere, ran and verified 2 ms of the reference, and not the whole. |
 | The final build against abcc1e7c, 3037dbd and the peers | [Measured](speed-of-the-final-build.md). `reference-10ms` is 5.7 times as fast as with 3037dbd. The peers are above. |
 | Where the time goes | [On many machines](where-the-time-goes.md), [the step on 16](the-step-on-16-machines.md#the-whole-step), and [on 32 cores](time-on-32-cores.md) |
@@ -221,10 +225,17 @@ Models that did not write them read and tried the changes: about 130 settings wi
 - Warm cores took half a core from other users. The Leveller never shifted once a shift was dear.
 - A lone thread that polled a BPF map met the watchdog. A processor without XSAVE got SIGILL in place of a message.
 
+The record check struck 176 runs of clusters with 2,109 faults and 195 takeovers, and 182 runs with 2,746 moves. Of those, 43 and 51 ran on 8d07d397, the final code. Nine ran out of time on the overloaded machine, and are unchecked.
+Its loads had shifts, planes with PFC, waves, the standby, own switches, DPDK, IPv6, RDMA, Linux's stack, and hosts that pause or crash.
+It held for B1–6, T1–2, T6, T10, F1–2, F4–9, F13, F16, F19–23, F26, F30, Y4–5, Y8, Y11–12, Y14–15 and R1–5, and in part for F18, F31 and F32. **No other promise was covered.**
+The kept folders of all five releases open, and so do twelve fresh ones of abcc1e7c. Of the 503 listed cases, 490 were right on 32655f25. Eleven are as above, and the other two passed later: one had run out of time, and one script has a race.
+
 **No independent test** has tried those fixes themselves, but for the record check on 8d07d397. Nor has one tried bands for a lone causal worker, beyond 426 drawn runs that we compared with model 13.
 Not tried at all: the rule for trading cores against the old one on separate machines; pauses beside traces or Homa; BPF on separate machines.
 
-The changed fault tests had a second reader. @READER@ `test_a_summary_that_cannot_be_read_fails_the_sweep` now takes its message from any line, and not only the last.
+The changed fault tests had a second reader. The simulated power cut at a takeover had struck nothing, and now does. The new test of damaged heirs does not demand that commits beyond the damage survive.
+Three tests watched clocks for 2.7 s after a worker was lost, though it may be given up after 2.6. They now excuse a new incarnation that begins after 2 s, and nothing else.
+The test of joined epochs runs at a slower pace, and that of a first team's memory on fewer hosts. `test_a_summary_that_cannot_be_read_fails_the_sweep` now takes its message from any line, and not only the last.
 **One failure is unexplained.** Under heavy load, the robbed worker of `test_many_separate_machines_are_levelled_and_give_the_undisturbed_results` once died with no message, and the run recovered. Thirteen further runs did not show it.
 
 ## Noticed and left alone
@@ -257,7 +268,9 @@ The changed fault tests had a second reader. @READER@ `test_a_summary_that_canno
 - **Protection keys** do not stop a module's wild jump. A machine without them pays about 2% of Linux's time for packed memory.
 - **Pauses.** A program that starts inside one has no socket for the packets that waited. A paused DPDK receiver that overflows its ring is warned of as limited by its CPU.
 - **BPF** has no `sock_ops`, cgroup or tracing programs, no counted CPU, and per-CPU maps only on one core. All are refused by name. `xdp-bench` and `xdpdump` fail, and there is no `/proc/self/fdinfo`.
-- **Commands.** A `--token-file` that is a pipe fails with a raw error. A program that was copied without its `guests` folder finds iproute2's `rdma`, and its message misleads.
+- **The summary's `polling`** counts of RDMA pollers follow the epochs' lengths, which they did not in abcc1e7c. It is among the known issues, and its cause is not known.
+- **A player's heap.** Eight more bytes in a player, or another path to it, move a `brk` by one call. Under load that changes most flows' times, though the emulator's part is the same.
+- **Commands.** A refused `resume` of an old folder can append to `spare-manifests`. One abort for lack of memory says only `std::bad_alloc`. A `--token-file` that is a pipe fails with a raw error. A program that was copied without its `guests` folder finds iproute2's `rdma`, and its message misleads.
 - **Own switches.** CONGA and ConWeave know a path by its first link only, and the backpressure example does not pause NICs.
 
 ## Remainders without a script
