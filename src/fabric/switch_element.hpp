@@ -199,7 +199,6 @@ bool SwitchElement::book(SwitchPort& port, const PortRules& rules, PortArrivals 
   size_t queued = timetable.bookings().size();
   if (queued == Timetable::kBatchMax) return false;
   const VirtualTime queue_end = timetable.end();
-  // A queue holds at most all that came since it was last empty. Only beyond its peak is that worth a count.
   QueuePeaks::ByPriority bounds = port.bytes_at, peaks = peaks_;
   const auto add_all = [&](auto serialization) {
     for (const Packet* packet : arrivals) {
@@ -207,16 +206,18 @@ bool SwitchElement::book(SwitchPort& port, const PortRules& rules, PortArrivals 
       const VirtualTime now = packet->time;
       flags |= packet->flags;
       const Booking* booking = timetable.add(*packet, serialization(bytes));
-      const uint32_t kept = -uint32_t{Timetable::follows_its_like(booking, now)};
-      uint32_t& bound = bounds[priority];
-      bound = std::max(bound & kept, staying[priority]) + bytes;
-      if (bound > peaks[priority]) [[unlikely]] {
-        bound = staying[priority] + Timetable::bytes_up_to(booking);
-        peaks[priority] = std::max(peaks[priority], bound);
-      }
+      Timetable::note_queue(booking, bytes, Timetable::follows_its_like(booking, now), staying[priority],
+                            bounds[priority], peaks[priority]);
     }
   };
-  if (rules.byte_ps != 0) [[likely]] {
+  const Likeness likeness = workspace.likeness;
+  if (const uint32_t one = likeness.priority();
+      likeness.has_one_priority() && (port.occupied & ~(1U << one)) == 0 && rules.byte_ps != 0) {
+    flags |= likeness.flags();
+    uint32_t peak = peaks[one];
+    timetable.add_alike(arrivals, one, rules.byte_ps, staying[one], bounds[one], peak);
+    peaks[one] = peak;
+  } else if (rules.byte_ps != 0) [[likely]] {
     add_all([byte_ps = uint64_t{rules.byte_ps}](uint32_t bytes) {
       return Duration{byte_ps * wire_bytes(bytes)};
     });
