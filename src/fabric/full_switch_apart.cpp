@@ -67,7 +67,6 @@ void FullSwitch::run_apart(std::span<Packet> arrivals, VirtualTime horizon, Work
 void FullSwitch::deal_out(std::span<Packet> arrivals, Workspace& workspace) {
   if (const TreeRoute* tree = router_.tree(); tree != nullptr && !has_faulty_input_)
     return deal_by_tree(arrivals, *tree, sprays_, extras_.data(), workspace);
-  workspace.likeness = Likeness::unknown();
   workspace.sorter.deal(
       arrivals, ports_.size(), [&](Packet& packet) { return port_for(packet, workspace); },
       [&](uint32_t port) { prefetch_bytes(&ports_[port], sizeof(SwitchPort)); });

@@ -184,10 +184,8 @@ void SwitchElement::prefetch(size_t arrivals) const {
     if (extras != nullptr) prefetch_bytes(&extras[port], sizeof(PortExtras));
   };
   const auto deal = [&](auto route) __attribute__((always_inline)) {
-    Likeness likeness = Likeness::of_none();
     const auto find_port = [&, route, received = received_.data(), latency = latency_](Packet& packet) {
       const uint32_t port = route(packet);
-      likeness.add(packet);
       if (packet.has(Packet::kPause | Packet::kTraced) || packet.ttl <= 1 || port == kNoPort) [[unlikely]]
         return find_unusual(packet, port);
       received[packet.to.input()].add(packet.id(), packet.time - latency);
@@ -195,7 +193,6 @@ void SwitchElement::prefetch(size_t arrivals) const {
       return port;
     };
     workspace.sorter.deal(arrivals, ports_.size(), find_port, prefetch_port);
-    workspace.likeness = likeness;
   };
   const TreeRoute tree = routes;
   const auto draw = [sprays, salt = salt_, paths = tree.up_ports](const Packet& packet) {

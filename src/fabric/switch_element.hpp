@@ -166,6 +166,7 @@ class SwitchElement {
   ElementId id_;
   NodeId node_;
   LinkId first_port_;
+  uint32_t wary_batches_ = 0;
   QueuePeaks::ByPriority peaks_{};  // since this element was made
   NodeCounts counts_;
 
@@ -175,6 +176,9 @@ class SwitchElement {
   bool counts_as_upper_ = false;          // likewise
   uint64_t recorded_balance_ = 0;         // of the tallies that have been handed over
   QueuePeaks::ByPriority recorded_peaks_{};
+
+  // After a batch with several priorities, so many are not tried as a plain queue's.
+  static constexpr uint32_t kWaryBatches = 1000;
 
   static Duration longest_backlog(const PortRules& rules, PortArrivals arrivals, VirtualTime busy_until);
   static constexpr uint32_t kWatched = Packet::kTraced | Packet::kTimed;
@@ -210,12 +214,14 @@ bool SwitchElement::book(SwitchPort& port, const PortRules& rules, PortArrivals 
                             bounds[priority], peaks[priority]);
     }
   };
-  const Likeness likeness = workspace.likeness;
-  if (const uint32_t one = likeness.priority();
-      likeness.has_one_priority() && (port.occupied & ~(1U << one)) == 0 && rules.byte_ps != 0) {
-    flags |= likeness.flags();
+  const uint32_t one = arrivals.empty() ? 0 : arrivals.front()->priority();
+  wary_batches_ -= wary_batches_ != 0;
+  if (wary_batches_ == 0 && (port.occupied & ~(1U << one)) == 0 && rules.byte_ps != 0) {
     uint32_t peak = peaks[one];
-    timetable.add_alike(arrivals, one, rules.byte_ps, staying[one], bounds[one], peak);
+    if (!timetable.add_alike(arrivals, one, rules.byte_ps, flags, staying[one], bounds[one], peak)) {
+      wary_batches_ = kWaryBatches;
+      return false;
+    }
     peaks[one] = peak;
   } else if (rules.byte_ps != 0) [[likely]] {
     add_all([byte_ps = uint64_t{rules.byte_ps}](uint32_t bytes) {

@@ -20,31 +20,6 @@ struct Booking {
   uint32_t is_queued;  // since before these arrivals; a whole word, so that copies are aligned
 };
 
-// What a batch's packets have in common. Usually that is their priority, and each port is then a plain queue.
-class Likeness {
- public:
-  static constexpr Likeness unknown() { return {UINT32_MAX, 0}; }
-  static constexpr Likeness of_none() { return {0, UINT32_MAX}; }
-
-  void add(const Packet& packet) {
-    static_assert(offsetof(Packet, flags) == offsetof(Packet, tos) + 2);
-    uint32_t bits = 0;  // the TOS, the TTL and the flags, in one load
-    std::memcpy(&bits, reinterpret_cast<const char*>(&packet) + offsetof(Packet, tos), sizeof bits);
-    in_any_ |= bits;
-    in_all_ &= bits;
-  }
-
-  bool has_one_priority() const { return priority_in(in_all_) == priority() && !(flags() & Packet::kPause); }
-  uint32_t priority() const { return priority_in(in_any_); }
-  uint32_t flags() const { return in_any_ >> 16; }  // that any has
-
- private:
-  constexpr Likeness(uint32_t in_any, uint32_t in_all) : in_any_(in_any), in_all_(in_all) {}
-  static uint32_t priority_in(uint32_t bits) { return Packet{.tos = static_cast<uint8_t>(bits)}.priority(); }
-
-  uint32_t in_any_, in_all_;
-};
-
 class Timetable {
  public:
   // Of arrivals, and of queued packets. One packet may have to go ahead of all the others.
@@ -88,10 +63,17 @@ class Timetable {
     return place;
   }
 
-  // Or all of them, if they and the queue have one priority. For `bound` and `peak`, see note_queue().
-  void add_alike(PortArrivals arrivals, uint32_t priority, uint64_t byte_ps, uint32_t staying, uint32_t bound,
-                 uint32_t& peak) {
+  // Or all of them, if they and the queue have one priority, which makes the port a plain queue. Returns false
+  // if they have not, and the timetable is then useless. For the bytes, see note_queue().
+  bool add_alike(PortArrivals arrivals, uint32_t priority, uint64_t byte_ps, uint32_t& flags, uint32_t staying,
+                 uint32_t bound, uint32_t& peak) {
+    static_assert(offsetof(Packet, flags) == offsetof(Packet, tos) + 2);
+    const uint32_t usual = priority << 5;
+    uint32_t others = 0;  // the bits of any TOS, TTL and flags that differ from that
     for (VirtualTime start = last_->start; const Packet* packet : arrivals) {
+      uint32_t bits = 0;
+      std::memcpy(&bits, reinterpret_cast<const char*>(packet) + offsetof(Packet, tos), sizeof bits);
+      others |= bits ^ usual;
       const uint32_t bytes = packet->bytes;
       const bool follows = start > packet->time;
       start = time_from_ps(std::max(to_ps(end_), to_ps(packet->time)));  // as numbers, or GCC branches
@@ -99,6 +81,8 @@ class Timetable {
       *++last_ = {start, end_, packet, priority, 0};
       note_queue(last_, bytes, follows, staying, bound, peak);
     }
+    flags |= others >> 16;
+    return (others & 0xff) >> 5 == 0;
   }
 
   // Follows the peak of a packet's queue, of which some bytes are `staying` beyond the timetable. It holds at

@@ -16,7 +16,6 @@ struct Workspace {
   Outbox outbox;
   Segment records;
   ArrivalSorter sorter;
-  Likeness likeness = Likeness::unknown();  // of what was last dealt out there
   DetourCache detours;
   Lottery lottery;
   Extensions::Spares spare_extensions;
