@@ -7,6 +7,7 @@
 
 #include "engine/group_run.hpp"
 
+#include "base/lab.hpp"
 namespace slowlight {
 namespace {
 
@@ -234,6 +235,8 @@ void ThreadAssigner::start(unsigned thread, Desk& desk) {
   UnitRun& run = task.runs.emplace_back();
   run.unit = ready.unit;
   run.has_hosts = runs_hosts(run.unit);
+  lab::counts.runs += run.has_hosts;
+  lab::counts.moves += run.has_hosts && assignments_[run.unit].home != thread;
   if (run.has_hosts) reassign(assignments_[run.unit], thread, assignments_[run.unit].usual_ns);
   run.cap = horizons.cap();
   run.horizon = regrouper_.jitter(horizons.due(run.unit), horizons.start(run.unit));
@@ -306,7 +309,10 @@ void ThreadAssigner::finish_run(UnitRun& run) {
   partition_.horizons->finish(run.unit, run.nexts);
   Assignment& in_turn = assignments_[++runs_done_ % assignments_.size()];
   if (runs_done_ - in_turn.last_run > kIdlePasses * assignments_.size()) reassign(in_turn, in_turn.home, 0);
+  const long lab_ns = std::reduce(run.took_ns.begin(), run.took_ns.end());
+  (run.has_hosts ? lab::counts.host_ns : lab::counts.switch_ns) += lab_ns;
   if (!run.has_hosts) return;
+  if (const long usual = assignments_[run.unit].usual_ns; usual && lab_ns > usual * 3 / 2 + 300000) lab::counts.stall_ns += lab_ns - usual;
   Assignment& assignment = assignments_[run.unit];
   assignment.last_run = runs_done_;
   assignment.usual_ns = usual_after(assignment.usual_ns, std::reduce(run.took_ns.begin(), run.took_ns.end()));

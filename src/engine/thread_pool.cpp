@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "base/system.hpp"
 
+#include "base/lab.hpp"
 namespace slowlight {
 namespace {
 
@@ -217,11 +218,15 @@ bool ThreadPool::help_overdue(unsigned thread, Held& held) {
   job.trade(thread, stalled);
   ++performing_;
   unlock_and_wake(thread, held);
+  const auto lab_start = Clock::now();
   const uint64_t slept = thread_switches().slept;
   Cores::pin(threads_[stalled].handle, core);
   job.attract(thread);
   const bool was_running = thread_switches().slept != slept;  // the kernel moves any other without a wait
   held = lock();
+  ++lab::counts.trades;
+  lab::counts.vain += was_running;
+  (was_running ? lab::counts.vain_ns : lab::counts.help_ns) += (Clock::now() - lab_start).count();
   trades_.on_trade(Clock::now(), was_running);
   --performing_;
   return true;
