@@ -28,7 +28,7 @@ constexpr uint32_t kIdlePasses = 4;
 ThreadAssigner::ThreadAssigner(Partition& partition, ThreadPool& pool)
     : partition_(partition),
       pool_(pool),
-      hand_over_ns_(partition.owns_all() && pool.has_own_cores() ? kQuickHandOverNs : kHandOverNs),
+      hand_over_ns_(partition.owns_all() && pool.has_own_cores() ? lab::env("HAND", kQuickHandOverNs) : kHandOverNs),
       regrouper_(partition),
       tasks_(pool.size()),
       desks_(pool.size()) {

@@ -198,10 +198,11 @@ void ThreadPool::watch(unsigned thread, Clock::duration allowance) {
 
 // The helper counts as performing until the other has moved, so that the job and its tasks outlast that.
 bool ThreadPool::help_overdue(unsigned thread, Held& held) {
-  if (!trades_.allows(now_)) return false;
+  static const long mode = lab::env("TRADE");  // the rule, always, never, a budget
+  if (mode == 2 || (mode == 0 && !trades_.allows(now_)) || (mode == 3 && now_ < lab_from_)) return false;
   Job& job = *job_;
   const auto is_overdue = [&](unsigned other) {
-    if (deadlines_[other] > now_) return false;
+    if (deadlines_[other] > now_ || (mode == 3 && threads_[other].is_helped)) return false;
     const Clock::time_point deadline = job.expected_end(other) + kGrace;
     if (deadline <= now_) return true;
     threads_[other].allowance = kGrace;
@@ -216,6 +217,7 @@ bool ThreadPool::help_overdue(unsigned thread, Held& held) {
   const int core = core_of_[stalled];
   dues_[thread] = Clock::time_point::min();
   job.trade(thread, stalled);
+  threads_[stalled].is_helped = true;
   ++performing_;
   unlock_and_wake(thread, held);
   const auto lab_start = Clock::now();
@@ -224,6 +226,8 @@ bool ThreadPool::help_overdue(unsigned thread, Held& held) {
   job.attract(thread);
   const bool was_running = thread_switches().slept != slept;  // the kernel moves any other without a wait
   held = lock();
+  threads_[stalled].is_helped = false;
+  if (was_running) lab_from_ = Clock::now() + (Clock::now() - lab_start) * 100 / size();
   ++lab::counts.trades;
   lab::counts.vain += was_running;
   (was_running ? lab::counts.vain_ns : lab::counts.help_ns) += (Clock::now() - lab_start).count();

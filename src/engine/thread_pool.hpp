@@ -113,6 +113,7 @@ class ThreadPool {
     std::thread owner;
     pthread_t handle{};
     unsigned timeouts = 0;  // since it was last woken or had a task
+    bool is_helped = false;
     Clock::time_point spin_end;
     Clock::duration allowance{};  // for its task, before it is overdue; doubles with each trade
   };
@@ -143,6 +144,7 @@ class ThreadPool {
   Clock::duration busy_time_{};
   Clock::duration spin_time_{};
   TradeRule trades_;
+  Clock::time_point lab_from_;
   Job* job_ = nullptr;
   unsigned performing_ = 0;
   std::vector<unsigned> woken_;  // whose wakeups are not yet sent
