@@ -26,15 +26,16 @@ class BootPages {
   void discard(const void* pages, uint64_t bytes);
 
  private:
-  static constexpr uint32_t kGone = UINT32_MAX;
-
   struct Page {
     uint32_t number;
-    uint32_t place;  // of its packed bytes, or kGone
+    uint32_t place;  // of its packed bytes
+    bool is_packed = true;
   };
 
+  void pack_resident(uint32_t first, uint32_t end, uint64_t room, uint32_t& used);
   Page* first_from(uint64_t number);
   void bring_back(Page& page);
+  void drop(Page& page);
 
   Vector<Page> pages_{arena()};  // ascending
 };
