@@ -226,22 +226,12 @@ class GroupRun {
     const HostId host = activation.host;
     const auto links = partition_.links_of(host);
     const bool owns_all = partition_.owns_all();
-    static_assert(kNicBits <= 24);
-    struct {
-      uint64_t tuple = 0;
-      uint32_t nic = kHostNicsMax, flow = 0;
-    } last_flows[2];  // of a long packet, and of a short one
     for (const supervisor::Sent& sent : activation.departures) {
       const NicId source = nic_of(host, sent.nic);
       HostLink& link = *links[sent.nic];
       const uint64_t id = packet_id(source, sent.sequence);
-      const uint64_t tuple = uint64_t{sent.destination.number} << 40 | uint64_t{sent.protocol} << 32 |
-                             uint32_t{sent.source_port} << 16 | sent.destination_port;
-      auto& [last_tuple, nic, flow] = last_flows[sent.bytes <= supervisor::Body::kHeadBytes];
-      if (std::exchange(last_tuple, tuple) != tuple || nic != sent.nic) {
-        nic = sent.nic;
-        flow = draws::flow(source, sent.destination, sent.protocol, sent.source_port, sent.destination_port);
-      }
+      const uint32_t flow = link.flow_of(sent.destination, sent.protocol, sent.source_port,
+                                         sent.destination_port, sent.bytes <= supervisor::Body::kHeadBytes);
       if ((sent.brief != 0 || (owns_all && !sent.is_timed)) && link.is_plain(id, sent.is_rdma)) {
         Packet& packet = link.reserve(id, sent.destination, sent.end, workspace_.outbox);
         describe(packet, source, sent, flow);

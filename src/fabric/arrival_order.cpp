@@ -1,7 +1,6 @@
 #include "fabric/arrival_order.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "fabric/draws.hpp"
@@ -9,15 +8,13 @@
 namespace slowlight {
 namespace {
 
-constexpr int kRankedBits = 6;
-constexpr size_t kRankedMax = 1 << kRankedBits;
+constexpr size_t kRankedMax = 64;
 
-// Orders the pile by the highest bits of its times.
-[[gnu::target("avx2,bmi2")]] inline void order_by_rank(PortArrivals pile, int64_t first_ps, int64_t span_ps,
-                                                       Packet** ordered) {
+// Orders the pile by its times. False if two are equal, or a millisecond apart.
+[[gnu::target("avx2,bmi2")]] inline bool order_by_rank(PortArrivals pile, Packet** ordered) {
   using Column = int32_t __attribute__((vector_size(32)));
   constexpr size_t kLanes = sizeof(Column) / sizeof(int32_t);
-  const int shift = std::bit_width(static_cast<uint64_t>(span_ps) >> (31 - kRankedBits));
+  constexpr int64_t kMiddlePs = 1 << 30;
   union {
     int32_t keys[kRankedMax];
     Column columns[kRankedMax / kLanes];
@@ -29,8 +26,14 @@ constexpr size_t kRankedMax = 1 << kRankedBits;
   const size_t count = pile.size();
   // The lanes beyond the pile are ranked too, and forgotten.
   std::fill_n(times.columns + (count - 1) / (2 * kLanes) * 2, 2, Column{});
-  for (size_t i = 0; i < count; ++i)
-    times.keys[i] = static_cast<int32_t>((to_ps(pile[i]->time) - first_ps) >> shift << kRankedBits | i);
+  const int64_t origin_ps = to_ps(pile[0]->time) - kMiddlePs;
+  uint64_t bits = 0;
+  for (size_t i = 0; i < count; ++i) {
+    const uint64_t key = to_ps(pile[i]->time) - origin_ps;
+    bits |= key;
+    times.keys[i] = static_cast<int32_t>(key);
+  }
+  if (bits >= 2 * kMiddlePs) return false;
   for (size_t column = 0; column * kLanes < count; column += 2) {
     const Column low = times.columns[column], high = times.columns[column + 1];
     Column before_low{}, before_high{};
@@ -41,7 +44,12 @@ constexpr size_t kRankedMax = 1 << kRankedBits;
     ranks.columns[column] = before_low;
     ranks.columns[column + 1] = before_high;
   }
-  for (size_t i = 0; i < count; ++i) ordered[ranks.each[i]] = pile[i];
+  size_t sum = 0;
+  for (size_t i = 0; i < count; ++i) {
+    ordered[ranks.each[i]] = pile[i];
+    sum += ranks.each[i];
+  }
+  return sum == count * (count - 1) / 2;  // equal times share the lower rank
 }
 
 // Finishes a rough order by insertion, unless the times bunch.
@@ -106,17 +114,15 @@ void ArrivalSorter::make_room(uint32_t port) {
   for (; next != pile.end() && to_ps((*next)->time) > last_ps; ++next) last_ps = to_ps((*next)->time);
   if (next == pile.end()) return pile;
 
+  const std::span<Packet*> ordered(ordered_.data(), pile.size());
+  if (pile.size() <= kRankedMax && order_by_rank(pile, ordered.data())) return ordered;
+
   int64_t first_ps = to_ps(pile.front()->time);
   for (; next != pile.end(); ++next) {
     first_ps = std::min(first_ps, to_ps((*next)->time));
     last_ps = std::max(last_ps, to_ps((*next)->time));
   }
-  if (pile.size() <= kRankedMax) {
-    order_by_rank(pile, first_ps, last_ps - first_ps, ordered_.data());
-  } else {
-    order_by_buckets(pile, first_ps, last_ps - first_ps);
-  }
-  const std::span<Packet*> ordered(ordered_.data(), pile.size());
+  order_by_buckets(pile, first_ps, last_ps - first_ps);
   mend_order(ordered, precedes);
   return ordered;
 }

@@ -3,8 +3,8 @@
 // Only the order within a port matters, and most ports get nothing, or what one link has sent in order. So
 // pointers to the packets are first dealt out to their ports, which costs nothing for an idle one. A
 // comparison sort would then spend its time on branches that cannot be predicted. Instead, a packet's place
-// is the number of earlier ones, counted in a column of times, eight at once. A long pile is dealt into
-// buckets of time.
+// is the number of earlier ones, counted in a column of times, eight at once. A long pile, or one
+// with a tie, is dealt into buckets of time.
 #pragma once
 
 #include <span>

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "contract/telemetry.hpp"
+#include "fabric/draws.hpp"
 #include "fabric/link_ends.hpp"
 #include "fabric/network.hpp"
 #include "fabric/workspace.hpp"
@@ -35,6 +36,17 @@ class HostLink {
   }
   [[gnu::always_inline]] Packet& reserve(uint64_t id, NicId destination, VirtualTime end, Outbox& outbox) {
     return transmitter_.reserve(id, destination, end, network_.layout.places(), outbox);
+  }
+
+  // draws::flow() of a packet that it sends. Data and acknowledgements take turns, so it keeps one of each.
+  uint32_t flow_of(NicId destination, uint8_t protocol, uint16_t source_port, uint16_t destination_port,
+                   bool is_short) {
+    static_assert(kNicBits < 24);
+    const uint64_t tuple = uint64_t{destination.number} << 40 | uint64_t{protocol} << 32 |
+                           uint32_t{source_port} << 16 | destination_port;
+    if (std::exchange(last_tuples_[is_short], tuple) != tuple)
+      last_flows_[is_short] = draws::flow(nic_, destination, protocol, source_port, destination_port);
+    return last_flows_[is_short];
   }
 
   // Counts an arrival, which is no pause frame. False if it is dropped: a fault lost it, or it is for
@@ -90,6 +102,8 @@ class HostLink {
   bool is_plain_ = false, is_plain_for_udp_ = false;
   uint8_t paused_ = 0;  // the priorities that the switch holds
   uint64_t arrivals_;   // handed to the host, counted from host.first_seq
+  uint64_t last_tuples_[2] = {UINT64_MAX, UINT64_MAX};
+  uint32_t last_flows_[2] = {};
   NodeCounts counts_;
 };
 

@@ -205,7 +205,11 @@ void SwitchElement::prefetch(size_t arrivals) const {
   } else if (tree.first_up == 0) {
     deal(draw);
   } else {
-    deal([tree, draw](const Packet& packet) { return tree.port(packet.destination, draw(packet)); });
+    // A link's packets lie together here, and mostly go one way. So a branch is cheaper than the draw.
+    deal([tree, draw](const Packet& packet) {
+      return tree.is_below(packet.destination) ? tree.port(packet.destination, 0)
+                                               : tree.first_up + draw(packet);
+    });
   }
 }
 
