@@ -96,14 +96,20 @@ void ExchangeDriver::post_round(const RunningWindow& window, Engine& engine) {
   exchange_.has_one_step() ? send_parked(engine) : mesh_.needs_attending(true);
 }
 
-// Under causal sync the next window needs a round's bodies, so they are decoded as they come. Under strict
-// sync it does not, and they are left to the next wait.
+// Under causal sync the next window needs a round's bodies, so they are decoded as they come. So are its
+// packets, unless that could hold up frames that are to be passed on. Under strict sync bodies are left to
+// the next wait.
 void ExchangeDriver::finish_round(RunningWindow& window, Engine& engine,
                                   const std::function<void()>& meanwhile) {
   mesh_.needs_attending(false);
+  has_taken_imports_ = false;
   if (plan_.is_causal()) {
     window.total = exchange_.finish([&] {
       read_bodies(engine);
+      if (exchange_.has_one_step() && boundary_.has_imports()) {
+        take_imports(engine);
+        has_taken_imports_ = true;
+      }
       meanwhile();
     });
   } else {

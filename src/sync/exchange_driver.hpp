@@ -77,8 +77,8 @@ class ExchangeDriver {
   // Gives the engine what the last round brought.
   void end_windows(Engine& engine);
 
-  // Whether the last round brought packets, which stay undecoded until the next window.
-  bool has_imports() { return boundary_.has_imports(); }
+  // Whether the last round brought packets.
+  bool has_imports() { return has_taken_imports_ || boundary_.has_imports(); }
 
  private:
   VirtualTime bodies_due(const RunningWindow& window) const;
@@ -93,6 +93,7 @@ class ExchangeDriver {
   bodies::RemoteBodies bodies_;
   VirtualTime earliest_in_slices_ = kNever;  // of the packets sent early since the last share
   bool has_sent_slice_ = false;              // in this spell
+  bool has_taken_imports_ = false;           // during the last round
   std::string kept_shape_;
   bool kept_parking_ = false;
 };
