@@ -96,6 +96,18 @@ __m128i envelope(const Delivery& packet) {
                        _mm256_loadu_si256(reinterpret_cast<const __m256i*>(from) + i));
 }
 
+// Whole lines that are not copied, in half the instructions.
+[[gnu::target("avx2,vaes")]] void add_lines_256(__m128i (&lanes)[4], const char* from, const char* end) {
+  __m256i low = _mm256_set_m128i(lanes[1], lanes[0]), high = _mm256_set_m128i(lanes[3], lanes[2]);
+#pragma GCC unroll 4
+  for (; from != end; from += 64) {
+    low = _mm256_aesenc_epi128(low, _mm256_loadu_si256(reinterpret_cast<const __m256i*>(from)));
+    high = _mm256_aesenc_epi128(high, _mm256_loadu_si256(reinterpret_cast<const __m256i*>(from) + 1));
+  }
+  _mm256_storeu_si256(reinterpret_cast<__m256i*>(lanes), low);
+  _mm256_storeu_si256(reinterpret_cast<__m256i*>(lanes) + 1, high);
+}
+
 [[gnu::target("avx2,aes")]] void copy_128(std::span<const Delivery> packets, char* to, uint64_t* state,
                                           StagingHints hints) {
   __m128i lanes[4];
@@ -110,6 +122,13 @@ __m128i envelope(const Delivery& packet) {
       if (at >= Body::kHeadBytes) {  // see copy_512
         for (; at + 64 < std::min<uint32_t>(packet.bytes, staged); at += 64)
           add_line(lanes, lines.far(at), to + at);
+        static const bool v = getenv("V256");
+        if (const uint32_t last = (packet.bytes - 1) / 64 * 64; v && at < last) {
+          __m128i copy[4] = {lanes[0], lanes[1], lanes[2], lanes[3]};
+          add_lines_256(copy, lines.known(at), lines.known(last));
+          lanes[0] = copy[0], lanes[1] = copy[1], lanes[2] = copy[2], lanes[3] = copy[3];
+          at = last;
+        }
         for (; at + 64 < packet.bytes; at += 64) add_line(lanes, lines.known(at), nullptr);
       }
       const char* from = lines[at];
@@ -176,7 +195,7 @@ ArrivalHash::Width ArrivalHash::widest() {
     __cpuid_count(7, 0, unused, unused, features, unused);
     return __builtin_cpu_supports("avx512bw") && (features & bit_VAES) != 0;
   }();
-  return wide ? Width::k512 : Width::k128;
+  return wide && !getenv("NARROW") ? Width::k512 : Width::k128;
 }
 
 void ArrivalHash::copy_and_add(std::span<const Delivery> packets, char* staging, Width width,
