@@ -10,6 +10,7 @@ namespace slowlight::runtime {
 void TouchedWords::clear(VirtualTime end) {
   if (trial_ > UINT32_MAX / 2) {
     trial_ = 0;
+    recent_.fill({});
     pages_.fill({});
     words_.fill({});
   }
@@ -50,13 +51,14 @@ TouchedWords::Word* TouchedWords::word_of(uint64_t key, VirtualTime time) {
   }
 }
 
-bool TouchedWords::will_touch(Region place, bool writes, VirtualTime time) {
+[[gnu::noinline]] bool TouchedWords::follow(Region place, bool writes, VirtualTime time) {
   time_ = time;
   for (uint64_t at = place.offset & -sizeof(uint64_t); at - place.offset + 7 < place.bytes + 7;
        at += sizeof(uint64_t)) {
     const Page* page = page_of(at);
     Word* word = page ? word_of(page->key + at % kPageBytes, time) : nullptr;
     if (!word || (writes && (!page->may_write || store_count_ == kStoresMax))) return false;
+    recent_of(at) = {at, mark(word->has_changed && page->may_write)};
     if (!writes || word->has_changed) continue;
     auto* stored = reinterpret_cast<uint64_t*>(at);
     stores_[store_count_++] = {stored, *stored, word};
@@ -65,7 +67,7 @@ bool TouchedWords::will_touch(Region place, bool writes, VirtualTime time) {
   return true;
 }
 
-void TouchedWords::note_changes() {
+[[gnu::noinline]] void TouchedWords::compare_stores() {
   for (; store_count_ != 0; --store_count_) {
     const auto& [place, value, word] = stores_[store_count_ - 1];
     if (*place == value) continue;
