@@ -15,8 +15,8 @@ constexpr size_t kBandsPerStageMax = 16;
 // Switches with less to do are not worth handing over; nor, with less than the second, waking a thread for.
 constexpr uint64_t kShareNsMin = 8'000, kWakeNs = 30'000;
 
-// Homes follow the work of this long, and of at least so many steps.
-constexpr auto kHomesPeriod = 4ms;
+// Homes follow the work of this long, and of at least so many steps. With 4 ms they followed chance too.
+constexpr auto kHomesPeriod = 30ms;
 constexpr uint64_t kHomesPasses = 4;
 
 }  // namespace
