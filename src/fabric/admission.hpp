@@ -14,8 +14,8 @@ struct PortExtras {
   std::unique_ptr<PortMeter> meter;
   uint8_t weighted = 0;      // a bit for each priority in the round robin
   uint8_t header_queue = 0;  // the bit of the priority of trimmed packets
-  bool faulty = false;
-  bool stamps = false;  // it adds telemetry
+  bool is_slowed = false;    // at some time, by a fault
+  bool stamps = false;       // it adds telemetry
   bool captured = false;
   bool is_plain = false;  // none of these but a header queue and telemetry, and no meter
 

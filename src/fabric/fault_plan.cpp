@@ -1,6 +1,7 @@
 #include "fabric/fault_plan.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "fabric/draws.hpp"
@@ -12,7 +13,15 @@ FaultPlan::FaultPlan(const std::vector<Fault>& faults, const Topology& topology,
       topology_(topology),
       seed_(seed),
       by_link_(faults.empty() ? 0 : topology.links().size()),
-      changes_(routing_changes(faults)) {
+      changes_(routing_changes(faults)),
+      rerouted_(changes_.size() + 1) {
+  for (const Fault& fault : faults) {
+    if (!fault.reroutes()) continue;
+    ++rerouted_[period_at(fault.from + fault.reroute).number];
+    --rerouted_[period_at(fault.until + fault.reroute).number];
+  }
+  std::partial_sum(rerouted_.begin(), rerouted_.end(), rerouted_.begin());
+
   std::map<LinkId, std::vector<const Fault*>> faults_by_link;
   for (const Fault& fault : faults) {
     for (const LinkId link : fault.links) faults_by_link[link].push_back(&fault);
@@ -52,7 +61,14 @@ const FaultPlan::LinkState& FaultPlan::state_of(LinkId link, VirtualTime time) c
 std::optional<DropReason> FaultPlan::loses(LinkId link, uint64_t packet_id, VirtualTime arrival) const {
   if (!touches(link)) return std::nullopt;
   const LinkState& state = state_of(link, arrival);
+  if (state.loss_threshold == 0) return state.down;
   return draws::loss(seed_, link, packet_id) < state.loss_threshold ? DropReason::kLinkLoss : state.down;
+}
+
+bool FaultPlan::slows(LinkId link) const {
+  return touches(link) && std::ranges::any_of(*by_link_[link], [&](const LinkState& state) {
+           return state.rate_max < topology_.link(link).rate;
+         });
 }
 
 Rate FaultPlan::rate(LinkId link, VirtualTime start) const {
@@ -70,7 +86,8 @@ RateSpell FaultPlan::rate_spell(LinkId link, VirtualTime start) const {
 
 FaultPlan::Period FaultPlan::period_at(VirtualTime time) const {
   const auto later = std::ranges::upper_bound(changes_, time);
-  return {static_cast<uint32_t>(later - changes_.begin()), later == changes_.end() ? kNever : *later};
+  const uint32_t number = later - changes_.begin();
+  return {number, rerouted_[number] != 0, later == changes_.end() ? kNever : *later};
 }
 
 std::vector<LinkId> FaultPlan::avoided_in(uint32_t period, LinkEnd end) const {

@@ -21,6 +21,9 @@ class FaultPlan {
   // Why the packet whose last bit arrives at `arrival` is lost, if it is. The first fault listed counts.
   std::optional<DropReason> loses(LinkId link, uint64_t packet_id, VirtualTime arrival) const;
 
+  // Whether the link ever has another rate than its own.
+  bool slows(LinkId link) const;
+
   // For a packet that begins at `start`.
   Rate rate(LinkId link, VirtualTime start) const;
 
@@ -30,6 +33,7 @@ class FaultPlan {
   // A stretch of time in which routing avoids the same links.
   struct Period {
     uint32_t number = 0;  // 0 is the one before any change
+    bool avoids_any = false;
     VirtualTime until;
   };
   Period period_at(VirtualTime time) const;
@@ -56,6 +60,7 @@ class FaultPlan {
   std::map<std::vector<const Fault*>, History> histories_;  // links with the same faults share one
   std::vector<const History*> by_link_;                     // empty without faults
   std::vector<VirtualTime> changes_;                        // of routing, ascending
+  std::vector<int> rerouted_;                               // by period: the faults that routing avoids
 };
 
 }  // namespace slowlight

@@ -33,13 +33,13 @@ FullSwitch::FullSwitch(Network& network, ElementId id)
       extras.weighted |= (settings.weights[priority] != 0) << priority;
     if (settings.weighs_bytes()) extras.by_bytes = std::make_unique<DeficitRobin>();
     if (settings.trim) extras.header_queue = 1U << settings.trim->priority;
-    extras.faulty = network.faults.touches(link);
+    extras.is_slowed = network.faults.slows(link);
     extras.captured = std::ranges::binary_search(measure.pcap_ports, link);
     stamps_ |= extras.stamps = settings.telemetry;
     if (measure.busiest != 0 || std::ranges::binary_search(measure.ports, link)) {
       extras.meter = std::make_unique<PortMeter>(measure, link);
     }
-    extras.is_plain = extras.weighted == 0 && !extras.faulty && !extras.captured && !extras.meter;
+    extras.is_plain = extras.weighted == 0 && !extras.is_slowed && !extras.captured && !extras.meter;
   }
   for (const Input& input : network.form->inputs_of(id))
     has_faulty_input_ |= network.faults.touches(input.link);
@@ -110,8 +110,7 @@ void FullSwitch::obey_pause(const Packet& frame, uint32_t port, Workspace& works
                                                                         Workspace& workspace) {
   count_arrival(packet, workspace);
   if (!has_faulty_input_) return true;
-  const LinkId link = network_.layout.input(packet.to).link;
-  const auto reason = network_.faults.loses(link, packet.id(), packet.time - latency_);
+  const auto reason = loss_of(packet);
   if (reason) workspace.drop(packet, node_, *reason);
   return !reason;
 }
@@ -230,7 +229,7 @@ void FullSwitch::serve(uint32_t port, VirtualTime now, Workspace& workspace) {
 }
 
 inline Duration FullSwitch::serialization(uint32_t port, uint32_t bytes, VirtualTime now) const {
-  if (extras_[port].faulty) return network_.faults.rate(first_port_ + port, now).serialization(bytes);
+  if (extras_[port].is_slowed) return network_.faults.rate(first_port_ + port, now).serialization(bytes);
   return extras_[port].rules.serialization(bytes);
 }
 
@@ -294,7 +293,7 @@ void FullSwitch::stamp(const Packet& packet, uint32_t port, VirtualTime now, uin
   extras.wire_bytes_sent += wire_bytes(packet.bytes);
   if (!packet.has(Packet::kExtended)) return;
   const LinkId link = first_port_ + port;
-  const Rate rate = extras.faulty ? network_.faults.rate(link, now) : extras.rules.settings->rate;
+  const Rate rate = extras.is_slowed ? network_.faults.rate(link, now) : extras.rules.settings->rate;
   add_telemetry(network_.extensions.of(packet), packet.bytes, link,
                 {.time_ns = static_cast<uint32_t>(to_ns(now)),
                  .wire_bytes_sent = sent_before,

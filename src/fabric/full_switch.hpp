@@ -81,6 +81,9 @@ class FullSwitch final : public SwitchElement {
     const TierSettings& tier = network_.experiment.switches.of(network_.topology, node_);
     return {network_, tier, ports_, extras_, queues_, salt_, id_, node_, first_port_};
   }
+  std::optional<DropReason> loss_of(const Packet& packet) const {
+    return network_.faults.loses(network_.layout.input(packet.to).link, packet.id(), packet.time - latency_);
+  }
   uint32_t eligible(uint32_t port) const {
     return ports_[port].occupied & ~uint32_t(extras_[port].paused | extras_[port].withheld);
   }

@@ -70,7 +70,9 @@ void FullSwitch::run_apart(std::span<Packet> arrivals, VirtualTime horizon, Work
 }
 
 void FullSwitch::deal_out(std::span<Packet> arrivals, Workspace& workspace) {
-  if (const TreeRoute* tree = router_.tree(); tree != nullptr && !has_faulty_input_)
+  const auto is_lost = [&](const Packet& packet) { return !packet.has(Packet::kPause) && loss_of(packet); };
+  const TreeRoute* tree = router_.tree();
+  if (tree != nullptr && (!has_faulty_input_ || std::ranges::none_of(arrivals, is_lost)))
     return deal_by_tree(arrivals, *tree, sprays_, extras_.data(), workspace);
   workspace.sorter.deal(
       arrivals, ports_.size(), [&](Packet& packet) { return port_for(packet, workspace); },

@@ -51,7 +51,12 @@ class Router : SwitchView {
     if (now < period_.until) [[likely]]
       return period_.until;
     period_ = network_.faults.period_at(now);
-    routes_by_tree_ = period_.number == 0 && network_.topology.fat_tree() && coupling(tier_) == 0;
+    // A part of a switch may still get a packet from a detour, for a port that it does not have. And only
+    // the lists know that there is no way to another plane.
+    const bool is_as_before = !period_.avoids_any && network_.topology.islands() == 1 &&
+                              ports_.size() == network_.topology.links_of(node_).size();
+    routes_by_tree_ =
+        (period_.number == 0 || is_as_before) && network_.topology.fat_tree() && coupling(tier_) == 0;
     return period_.until;
   }
 

@@ -127,7 +127,7 @@ class SwitchElement {
   }
 
   // Counts the arrivals and their hops, and deals them out in the workspace's sorter by the tree's routes.
-  // None may have come by a link with faults. Each busy port is prefetched, with its `extras` if there are
+  // None may be lost to a fault. Each busy port is prefetched, with its `extras` if there are
   // any.
   void deal_by_tree(std::span<Packet> arrivals, const TreeRoute& tree, bool sprays, const PortExtras* extras,
                     Workspace& workspace);
