@@ -6,6 +6,7 @@
 #include "base/check.hpp"
 #include "engine/group_run.hpp"
 
+#include "base/lab.hpp"
 namespace slowlight {
 namespace {
 
@@ -29,6 +30,9 @@ Bands::Bands(Partition& partition, ThreadPool& pool)
 }
 
 void Bands::run(VirtualTime cap) {
+  const auto lab_start = Clock::now();
+  static long lab_windows = lab::shift;
+  if (lab::variants) lab::variant = ++lab_windows % lab::variants;
   while (partition_.next() < cap) {
     std::ranges::transform(bands_, nexts_.begin(), [&](const Band& band) { return next_of(band); });
     horizons_->begin(cap, {});
@@ -38,6 +42,9 @@ void Bands::run(VirtualTime cap) {
     regrouper_.regroup();
     adopt_groups();
   }
+  long arrivals = 0;
+  for (Thread& thread : threads_) arrivals += std::exchange(thread.lab_arrivals, 0);
+  if (lab::variants && to_ns(cap) > 3000000) lab::block(to_ns(cap) / 35000000, (Clock::now() - lab_start).count() * 1e-9, arrivals * 1e-9);
 }
 
 ThreadPool::Clock::duration Bands::idle_time() const {
@@ -87,7 +94,7 @@ void Bands::take_part(unsigned thread) {
     do {
       for (int i = 0; i < 8 && own.desk.is_empty(); ++i) _mm_pause();
       own.now = Clock::now();
-    } while (own.desk.is_empty() && own.now - start < kLookPeriod);
+    } while (own.desk.is_empty() && own.now - start < (lab::variant == 3 ? 1us : kLookPeriod));
     own.idle_time += own.now - start;
   }
 }
@@ -128,6 +135,7 @@ void Bands::run_task(Task task, unsigned thread) {
   run_group(partition_, task.group, bands_[band_of_[task.group]].horizon, state);
   lower_atomically(partition_.nexts[task.group], partition_.groups[task.group].own_next());
   const uint64_t took_ns = account_for_run(partition_, task.group, state, own.now);
+  own.lab_arrivals += state.agenda.arrival_count();
   load.usual_ns = usual_after(load.usual_ns, took_ns);
   load.recent_ns += std::min<uint64_t>(took_ns, 2 * uint64_t{load.usual_ns});  // a stall is no work
 }

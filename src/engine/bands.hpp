@@ -55,6 +55,7 @@ class Bands final : private PartitionJob {
     // Its own.
     alignas(64) Clock::time_point now;
     Clock::duration idle_time{};
+    long lab_arrivals = 0;
     std::vector<UnitId> started, ended;
     std::vector<Task> tasks;
     std::vector<unsigned> called;

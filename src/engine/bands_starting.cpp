@@ -6,6 +6,7 @@
 #include "engine/group_run.hpp"
 #include "engine/homes.hpp"
 
+#include "base/lab.hpp"
 namespace slowlight {
 namespace {
 
@@ -76,7 +77,7 @@ void Bands::end_band(UnitId id) {
 }
 
 void Bands::start_ready(Thread& own) {
-  if (passes_ >= kHomesPasses && own.now - reviewed_at_ >= kHomesPeriod) review(own.now);
+  if (passes_ >= kHomesPasses && own.now - reviewed_at_ >= (lab::variant == 4 ? 30ms : kHomesPeriod)) review(own.now);
   if (!regrouper_.is_due()) {
     for (const UnitId id : horizons_->ready()) {
       const VirtualTime horizon = regrouper_.jitter(horizons_->due(id), horizons_->start(id));
@@ -101,7 +102,7 @@ void Bands::hand_out(UnitId id, unsigned thread) {
   const bool has_hosts = band.first < host_groups_;
   const VirtualTime horizon = band.horizon;
   // Others wait for switches sooner.
-  const VirtualTime due = has_hosts ? horizon + steps().short_step() : horizon;
+  const VirtualTime due = has_hosts && lab::variant != 5 ? horizon + steps().short_step() : horizon;
   uint64_t all_ns = 0;
   own.tasks.clear();
   for (GroupId group = band.first; group < band.end; ++group) {

@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "base/lab.hpp"
 namespace slowlight {
 namespace {
 
@@ -30,6 +31,7 @@ VirtualTime Regrouper::jitter(VirtualTime from, VirtualTime horizon) {
 }
 
 void Regrouper::regroup() {
+  ++lab::counts.regroups;
   const auto start = GroupTuner::Clock::now();
   partition_.regroup(*std::exchange(new_counts_, std::nullopt));
   tuner_.emplace(*partition_.grouping, partition_.options.threads, GroupTuner::Clock::now() - start);

@@ -5,7 +5,12 @@
 
 #include "engine/group_run.hpp"
 
+#include "base/lab.hpp"
 namespace slowlight {
+static uint64_t lab_move(bool has_hosts, uint64_t usual_ns) {
+  const int v = lab::variant;
+  return has_hosts && v == 1 ? 5000 + usual_ns / 8 : v == 2 ? (has_hosts ? 60000 + usual_ns : 15000) : move_cost_ns(has_hosts, usual_ns);
+}
 
 uint64_t TaskDesk::add(std::span<const Task> tasks, Clock::time_point now) {
   const std::lock_guard lock(lock_);
@@ -38,12 +43,12 @@ int64_t TaskDesk::gain_ns(Clock::time_point now) const {
 }
 
 int64_t TaskDesk::spare_ns_of_first() const {
-  return -static_cast<int64_t>(move_cost_ns(tasks_.back().has_hosts, tasks_.back().cost_ns));
+  return -static_cast<int64_t>(lab_move(tasks_.back().has_hosts, tasks_.back().cost_ns));
 }
 
 int64_t TaskDesk::spare_ns_of_last() const {
   const Task& last = tasks_.front();
-  return static_cast<int64_t>(waiting_ns_ - last.cost_ns - move_cost_ns(last.has_hosts, last.cost_ns));
+  return static_cast<int64_t>(waiting_ns_ - last.cost_ns - lab_move(last.has_hosts, last.cost_ns));
 }
 
 TaskDesk::Task TaskDesk::remove(std::vector<Task>::iterator task) {

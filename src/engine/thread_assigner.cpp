@@ -7,6 +7,7 @@
 
 #include "engine/group_run.hpp"
 
+#include "base/lab.hpp"
 namespace slowlight {
 namespace {
 
@@ -129,14 +130,15 @@ ThreadAssigner::Wish ThreadAssigner::wish(unsigned home, unsigned thread) const 
   // A task that is overdue may well take as long again.
   const uint64_t running_ns = desk.free_at == Clock::time_point{} ? 0 : abs(desk.free_at - pool_.now()) / 1ns;
   if (first.rank != kHosts)
-    return {late || running_ns >= hand_over_ns_ || is_stray(home) ? first.rank : kSpareSwitches, first.due};
+    return {late || running_ns >= (lab::variant == 3 ? 40000 : hand_over_ns_) || is_stray(home) ? first.rank : kSpareSwitches, first.due};
 
   const VirtualTime lagging = first.due + partition_.horizons->steps().slack() / 2;
   const uint64_t others_ns = running_ns + desk.backlog_ns - first.cost_ns;
-  const bool held_up = others_ns >= hand_over_ns_;
-  if (late || (held_up && desks_[thread].load_ns + first.cost_ns <= desk.load_ns)) return {kHosts, lagging};
+  const bool held_up = others_ns >= (lab::variant == 3 ? 40000 : hand_over_ns_);
+  const int v = lab::variant;
+  if (late || (held_up && desks_[thread].load_ns + first.cost_ns + (v == 1 || v == 2 ? first.cost_ns / 2 : 0) <= desk.load_ns)) return {kHosts, lagging};
   // While racks wait, those of the other half of the pods keep the threads busy.
-  const bool held_long = held_up && others_ns >= (first.is_racks ? 2 * first.cost_ns : first.cost_ns / 2);
+  const bool held_long = held_up && others_ns >= (first.is_racks ? (v == 2 ? 4 : v == 4 ? 1 : 2) * first.cost_ns : first.cost_ns / 2);
   return {held_long || is_stray(home) ? kSpareHosts : kNone, lagging};
 }
 
@@ -233,6 +235,8 @@ void ThreadAssigner::start(unsigned thread, Desk& desk) {
   UnitRun& run = task.runs.emplace_back();
   run.unit = ready.unit;
   run.has_hosts = runs_hosts(run.unit);
+  lab::counts.runs += run.has_hosts;
+  lab::counts.moves += run.has_hosts && assignments_[run.unit].home != thread;
   if (run.has_hosts) reassign(assignments_[run.unit], thread, assignments_[run.unit].usual_ns);
   run.cap = horizons.cap();
   run.horizon = regrouper_.jitter(horizons.due(run.unit), horizons.start(run.unit));
@@ -293,7 +297,18 @@ void ThreadAssigner::finish_run(UnitRun& run) {
   partition_.horizons->finish(run.unit, run.nexts);
   Assignment& in_turn = assignments_[++runs_done_ % assignments_.size()];
   if (runs_done_ - in_turn.last_run > kIdlePasses * assignments_.size()) reassign(in_turn, in_turn.home, 0);
+  static long lab_block = 0;
+  static Clock::time_point lab_since;
+  if (const long block = to_ns(partition_.clock) / 80000; lab::variants && block != lab_block) {
+    if (lab_block >= 15 && lab_block < 120) lab::block(0, (Clock::now() - lab_since).count() * 1e-9, 1);
+    lab_since = Clock::now();
+    lab_block = block;
+    lab::variant = (block + lab::shift) % lab::variants;
+  }
+  const long lab_ns = std::reduce(run.took_ns.begin(), run.took_ns.end());
+  (run.has_hosts ? lab::counts.host_ns : lab::counts.switch_ns) += lab_ns;
   if (!run.has_hosts) return;
+  if (const long usual = assignments_[run.unit].usual_ns; usual && lab_ns > usual * 3 / 2 + 300000) lab::counts.stall_ns += lab_ns - usual;
   Assignment& assignment = assignments_[run.unit];
   assignment.last_run = runs_done_;
   assignment.usual_ns = usual_after(assignment.usual_ns, std::reduce(run.took_ns.begin(), run.took_ns.end()));

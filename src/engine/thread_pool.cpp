@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "base/system.hpp"
 
+#include "base/lab.hpp"
 namespace slowlight {
 namespace {
 
@@ -38,6 +39,7 @@ std::exception_ptr thrown_by(const auto& work) try {
   return std::current_exception();
 }
 
+ThreadPool::Clock::time_point lab_ended;
 class Loop final : public ThreadPool::Job {
  public:
   Loop(ThreadPool& pool, size_t count, const std::function<void(unsigned, size_t)>& body)
@@ -102,6 +104,20 @@ ThreadPool::ThreadPool(unsigned threads, bool pin)
       core_of_(cores_.chosen()),
       trades_(threads) {
   keep_awake({});
+  if (getenv("THIEF") && open((std::string(getenv("LAB_LOG")) + ".thief").c_str(), O_CREAT | O_EXCL | O_CLOEXEC, 0600) >= 0) {
+    lab::is_watched = true;
+    for (size_t i = lab::env("SPARE"); lab::env("THIEF") && i < core_of_.size(); ++i) {
+      std::thread([core = core_of_[i]] {
+        Cores::pin(pthread_self(), core);
+        const sched_param priority{1};
+        if (sched_setscheduler(0, SCHED_FIFO, &priority) != 0) return;
+        for (unsigned seed = core * 7919 + getpid();; ++lab::counts.thefts) {
+          usleep(rand_r(&seed) % 80000);
+          for (const auto end = Clock::now() + 10ms; Clock::now() < end;) {}
+        }
+      }).detach();
+    }
+  }
   try {
     for (unsigned thread = 1; thread < threads; ++thread) {
       threads_[thread].owner = std::thread(&ThreadPool::serve, this, thread);
@@ -186,6 +202,7 @@ void ThreadPool::perform(unsigned thread, Held& held) {
   held = lock();
   deadlines_[thread] = kResting;
   --performing_;
+  if (lab::is_watched) lab_ended = Clock::now();
   if (!error_) error_ = error;
   if (!error_) job.finish(thread);
 }
@@ -198,7 +215,8 @@ void ThreadPool::watch(unsigned thread, Clock::duration allowance) {
 
 // The helper counts as performing until the other has moved, so that the job and its tasks outlast that.
 bool ThreadPool::help_overdue(unsigned thread, Held& held) {
-  if (!trades_.allows(now_)) return false;
+  static const long mode = lab::env("TRADE");
+  if (mode == 2 || (mode == 0 && !trades_.allows(now_))) return false;
   Job& job = *job_;
   const auto is_overdue = [&](unsigned other) {
     if (deadlines_[other] > now_ || threads_[other].is_helped) return false;
@@ -220,12 +238,16 @@ bool ThreadPool::help_overdue(unsigned thread, Held& held) {
   const Clock::time_point began = now_;
   ++performing_;
   unlock_and_wake(thread, held);
+  const auto lab_start = Clock::now();
   const uint64_t slept = thread_switches().slept;
   Cores::pin(threads_[stalled].handle, core);
   job.attract(stalled);
   const bool was_running = thread_switches().slept != slept;  // the kernel moves any other without a wait
   held = lock();
   threads_[stalled].is_helped = false;
+  ++lab::counts.trades;
+  lab::counts.vain += was_running;
+  (was_running ? lab::counts.vain_ns : lab::counts.help_ns) += (Clock::now() - lab_start).count();
   if (was_running) trades_.on_trade_in_vain(began, Clock::now());
   --performing_;
   return true;
@@ -286,9 +308,15 @@ void ThreadPool::run(Job& job, const std::function<void()>& meanwhile) {
   auto held = lock();
   threads_[0].handle = pthread_self();
   job_ = &job;
+  const auto lab_start = Clock::now();
   if (meanwhile) leave_to_others(meanwhile, held);
   for (work(0, held); !is_finished(); work(0, held)) rest(0, held);
   job_ = nullptr;
+  if (lab::is_watched) {
+    ++lab::counts.jobs;
+    lab::counts.job_ns += (Clock::now() - lab_start).count();
+    lab::counts.caller_ns += (Clock::now() - std::max(lab_ended, lab_start)).count();
+  }
   const std::exception_ptr error = std::exchange(error_, nullptr);
   unlock_and_wake(0, held);
   if (error) std::rethrow_exception(error);

@@ -1,5 +1,6 @@
 #include "sync/partition_run.hpp"
 
+#include "base/lab.hpp"
 namespace slowlight {
 namespace {
 
@@ -58,21 +59,30 @@ void PartitionRun::close_epoch(EpochResult& result) {
     times_.next_ns = to_ns(engine_->next());
     times_.clock_ns = to_ns(end);
     engine_->close_epoch(result.segment);
+    lab::mark("cloE");
     if ((result.ending == Ending::kStop && signals_at_stop_) || result.ending == Ending::kFlowsReported) {
       hosts_->finish(end);
+      lab::mark("fin");
       result.failure = hosts_->failure();
       if (result.failure) result.segment.measurements[Segment::kFailedAtEnd] = "yes";
     }
   }
   hosts_->close_epoch(result.segment);
   unchanged_hosts_.remove_from(result.segment);
+  lab::mark("cloH");
 }
 
 EpochResult PartitionRun::play(const EpochOrder& order, PageStore* pages, bool may_shift) {
   EpochResult result;
   result.segment.start = windows_->synchronizer().epoch_end();
   const pacing::Pacer pacer(order, result.segment.start, costs_->epoch_start(), transport::WallClock::now());
+  lab::mark("gap");
+  const auto lab_busy = engine_->busy_time();
   windows_->run_epoch(pacer, result);
+  lab::mark("run");
+  lab::line("n", "busy", (engine_->busy_time() - lab_busy).count() * 1e-9);
+  lab::line("n", "vms", to_ns(windows_->synchronizer().epoch_end() - result.segment.start) * 1e-6);
+  lab::counts.dump();
   if ((order.checkpoint || may_shift) && windows_->synchronizer().ending() == Ending::kNone)
     windows_->join_switches();
   close_epoch(result);
@@ -83,12 +93,14 @@ EpochResult PartitionRun::play(const EpochOrder& order, PageStore* pages, bool m
     } catch (const supervisor::NoCheckpoint& problem) {
       result.checkpoint_problem = problem.what();
     }
+    lab::mark("ckpt");
     result.costs.checkpoint_s = to_seconds(transport::WallClock::now() - start);
   }
   // Otherwise they have just met, and the next order waits for all of them anyway.
   if (pacer.is_paced() || order.checkpoint || result.ending != Ending::kNone)
     windows_->wait_out(pacer, result.costs);
   costs_->end_epoch(result.segment, result.costs);
+  lab::mark("cost");
   result.costs.is_raised = order.dilation > plan_.experiment.dilation.value_or(0);
   result.costs.shape = exchange().shape_name();
   result.costs.parks_bodies = exchange().parks_bodies();

@@ -11,6 +11,7 @@
 #include "earlier/figures.hpp"
 #include "results/segment.hpp"
 
+#include "base/lab.hpp"
 namespace slowlight {
 namespace {
 
@@ -335,6 +336,7 @@ void DerivedResults::withdraw_results() try {
 }
 
 std::string DerivedResults::conclude(RunState state, const std::function<void()>& mend) {
+  lab::mark("last");
   const WallDuration start = wall_now();
   const double start_cpu_s = thread_cpu_seconds();
   folder_.check_in_place();
@@ -379,6 +381,7 @@ std::string DerivedResults::conclude(RunState state, const std::function<void()>
                     state.status == RunState::Status::kAborted ? state.reason : error.what());
     throw;
   }
+  lab::mark("concl");
   if (failure) std::rethrow_exception(failure);
   return state.status == RunState::Status::kComplete ? writer_->closing_table() : writer_->remarks();
 }

@@ -9,6 +9,7 @@
 #include "experiment/program_classes.hpp"
 #include "supervisor/process/machine.hpp"
 
+#include "base/lab.hpp"
 namespace slowlight {
 namespace {
 
@@ -70,6 +71,7 @@ void PartitionSession::start(std::shared_ptr<FetchedCheckpoint> checkpoint, Done
 }
 
 void PartitionSession::build(FetchedCheckpoint* checkpoint) {
+  lab::mark("join");
   // Before its peers take them. It is checked again once the hosts' share is known.
   const unsigned peers = briefing_.placement.partitions - 1;
   if (peers > 0) supervisor::check_descriptors({.threads = briefing_.threads.at(self_), .peers = peers});
@@ -92,6 +94,7 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
   if (traffic) traffic_files_.emplace(experiment, run_->plan().topology, *traffic);
   const auto saved = checkpoint ? decode_partition(run_->plan(), checkpoint->chunks(), checkpoint->pages())
                                 : SavedPartition{};
+  lab::mark("plan");
   auto hosts =
       supervisor::start_hosts(experiment, run_->plan().topology, traffic, *files_,
                               {.hosts = run_->plan().hosts,
@@ -102,9 +105,11 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
                                .given_up = &closed_,
                                .passed_until = briefing_.committed,
                                .peers = peers});
+  lab::mark("hosts");
   // On a crowded machine, a partition that waits for its own core keeps all the others waiting too.
   run_->begin(std::move(hosts), saved, threads,
               /*pin_threads=*/briefing_.machine_threads.at(self_) <= usable_cores());
+  lab::mark("eng");
 }
 
 void PartitionSession::run_epoch(const EpochOrder& order, PageStore* pages,
@@ -119,6 +124,7 @@ void PartitionSession::run_epoch(const EpochOrder& order, PageStore* pages,
           traffic->check(briefing_.threads.at(self_));
         guest_cpu_s_ = run_->hosts().cpu_seconds();
         if (result->ending != Ending::kNone) run_->hosts().dismiss();  // beside the last commit
+        lab::mark("chk");
       },
       std::move(done));
 }
