@@ -99,6 +99,21 @@ def test_a_replaced_worker_waits_for_the_holder_of_the_lost_output_folder(stage,
     stage.assert_promises_held(expected)
 
 
+def test_status_does_not_go_back_to_the_summary_while_the_ledger_is_rebuilt(stage, expected):
+    stage.run(3)
+    stage.reach(1)
+    behind = (stage.output / "summary.json").read_bytes()
+    stage.reach()
+    stage.kill("head", 0, 1, 2)
+    shutil.rmtree(stage.output / "committed")
+    (stage.output / "summary.json").write_bytes(behind)
+    stage.resume(3)
+    stage.wait_for(lambda: "looking for the workers' copies" in stage.log())
+    stage.wait_for_status(lambda now: now["state"] == "starting" and now["committed_ns"] > 0)
+    stage.boot(0, 1, 2)
+    stage.assert_promises_held(expected)
+
+
 def test_a_hangup_ends_the_run_cleanly(stage, expected):
     stage.run(3)
     stage.reach(1)
