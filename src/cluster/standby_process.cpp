@@ -288,7 +288,8 @@ Outcome run_standby(const StandbyOptions& options) {
                 .named_run = verdict.term.run,
                 .takes_over = true,
                 .ended = verdict.end,
-                .interregnum = verdict.end ? std::nullopt : std::optional(verdict.interregnum)});
+                .interregnum = verdict.end ? std::nullopt : std::optional(verdict.interregnum),
+                .followed = verdict.followed});
   // What has ended the run may also keep its results from being written, as a full disk does.
   const bool was_cut_short = verdict.end && verdict.end->status != Outcome::Status::kComplete;
   return was_cut_short && outcome.status == Outcome::Status::kRefused ? *verdict.end : outcome;

@@ -148,9 +148,9 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
     coordinator_.emplace(std::move(settings), std::move(history), ledger_in_place(), pool_, executor_,
                          services());
   }
-  bool halt() override {
+  bool halt(const std::string& cause) override {
     if (std::exchange(cluster_.may_fill_output_, false)) cluster_.set_output(false);
-    return RunCourse::halt();
+    return RunCourse::halt(cause);
   }
   void on_halted() override { ++cluster_.report_.halts; }
   void fail(Outcome outcome) override {

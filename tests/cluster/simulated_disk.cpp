@@ -118,6 +118,15 @@ SimulatedDisk SimulatedDisk::clone() const {
   return copy;
 }
 
+SimulatedDisk SimulatedDisk::after_power_cut(uint64_t seed) const {
+  SimulatedDisk copy;
+  for (const auto names : {&SimulatedDisk::names_, &SimulatedDisk::synced_names_}) {
+    for (const auto& [name, node] : this->*names) (copy.*names)[name] = std::make_shared<Node>(*node);
+  }
+  copy.lose_power(seed);
+  return copy;
+}
+
 void SimulatedDisk::corrupt(std::string_view part, Random& random) {
   std::vector<Node*> files;
   for (const auto& [name, node] : names_) {

@@ -29,7 +29,8 @@ class SimulatedDisk : public Disk {
   void restart() { changes_left_.reset(); }
 
   void lose_power(uint64_t seed);
-  SimulatedDisk clone() const;
+  SimulatedDisk clone() const;  // in which all is synced
+  SimulatedDisk after_power_cut(uint64_t seed) const;
 
   // Flips one bit of one file whose name holds `part`, if there is one.
   void corrupt(std::string_view part, Random& random);

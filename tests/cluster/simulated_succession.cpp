@@ -19,10 +19,10 @@ class SimulatedSuccession::Leading final : WorkerNetwork,
                                            Resumer::Folder,
                                            Leader::Listener {
  public:
-  Leading(SimulatedSuccession& all, MachineId id, bool takes_over)
+  Leading(SimulatedSuccession& all, MachineId id, bool takes_over, const Epochs& followed)
       : OwnPool{{*this, kPolicy.failure_timeout}},
-        RunCourse({.resumes = true, .workers = all.workers_, .takes_over = takes_over}, own_pool, kPolicy,
-                  true),
+        RunCourse({.resumes = true, .workers = all.workers_, .takes_over = takes_over, .followed = followed},
+                  own_pool, kPolicy, true),
         all_(all),
         id_(id) {
     on_opened(std::nullopt);
@@ -43,7 +43,8 @@ class SimulatedSuccession::Leading final : WorkerNetwork,
     socket.on_message = [this, &socket](const Bytes& bytes) {
       const auto note = decode<Note>(bytes);
       if (&socket == standby_) return leader_.on_note(note);
-      const bool is_ready = has_run() && !is_ending() && coordinator_->history().unproven.empty();
+      const bool is_ready =
+          has_run() && !is_ending() && !doubts_folder() && coordinator_->history().unproven.empty();
       if (!std::holds_alternative<note::Follow>(note)) return;
       if (const auto objection = leader_.objection_to(std::get<note::Follow>(note), is_ready))
         return all_.send(socket, encode(*objection));
@@ -71,6 +72,7 @@ class SimulatedSuccession::Leading final : WorkerNetwork,
     advance(kStep);
     if (!outcome()) return;
     notify("ended: " + outcome()->reason);
+    require(outcome()->reason.find("damaged") == std::string::npos, "damage has ended the run");
     require(outcome()->status != Outcome::Status::kFailed, "a replay differed, or two histories did");
     outcome()->status == Outcome::Status::kComplete ? all_.on_complete(id_) : all_.crash(id_);
   }
@@ -107,7 +109,12 @@ class SimulatedSuccession::Leading final : WorkerNetwork,
     settings.folder = fmt::format("/out{}", id_);
     coordinator_.emplace(std::move(settings), std::move(history), ledger_, pool_, executor_, services());
   }
-  void follow_coordinator() override {}
+  void follow_coordinator() override {
+    if (doubts_folder() && !std::exchange(has_doubted_, true)) ++all_.report_.recalls;
+  }
+  void on_halted() override {
+    all_.report_.mendings += std::exchange(has_doubted_, false) && doubts_folder();
+  }
   void conclude(Outcome outcome, bool) override { leave(outcome); }
   void tidy(std::optional<RunId>, std::function<void()> then) override {
     executor_.run(
@@ -143,6 +150,7 @@ class SimulatedSuccession::Leading final : WorkerNetwork,
                          *this};
   std::vector<Socket*> workers_;
   Socket* standby_ = nullptr;
+  bool has_doubted_ = false;
 };
 
 class SimulatedSuccession::Working final : Membership {
@@ -232,7 +240,7 @@ class SimulatedSuccession::Following final : Follower::Network {
     if (const auto verdict = follower_.verdict()) {
       if (verdict->end) return all_.crash(id_);
       all_.on_takeover(id_, followed_);
-      return all_.lead(id_, true);
+      return all_.lead(id_, true, verdict->followed);
     }
     const MachineId head = all_.world_.random.below(kHeads);
     Leading* leading = all_.machines_[head].leading;
@@ -288,13 +296,18 @@ void SimulatedSuccession::start(MachineId id) {
     working->voter().learn({7, static_cast<uint32_t>(1 + world_.random.below(4 * reigns_)), 1});
 }
 
-void SimulatedSuccession::lead(MachineId id, bool takes_over) {
+void SimulatedSuccession::lead(MachineId id, bool takes_over, const Epochs& followed) {
   end_life(id);
   machines_[id].disk.ignores_sync = false;
   shown_.clear();
   std::ranges::copy(load_history(machines_[id].disk).value().epochs, std::back_inserter(shown_));
   for (const Manifest& manifest : shown_) inherited_.insert(manifest.identity());
-  const auto leading = std::make_shared<Leading>(*this, id, takes_over);
+  if (takes_over && has_rotting_standbys) {
+    rot(machines_[id].disk);
+    shown_.resize(
+        load_history(machines_[id].disk).value().epochs.size());  // The rest may have no other copy.
+  }
+  const auto leading = std::make_shared<Leading>(*this, id, takes_over, followed);
   programs_.push_back(leading);
   machines_[id].leading = leading.get();
 }

@@ -21,6 +21,8 @@ class SimulatedSuccession {
     uint32_t takeovers = 0;
     uint32_t rivalries = 0;  // takeovers beside a coordinator that was alive
     uint32_t resumes = 0;
+    uint32_t recalls = 0;   // takeovers that began from the standby's notes
+    uint32_t mendings = 0;  // those of them that then found damage
   };
 
   SimulatedSuccession(uint64_t seed, Bug bug);
@@ -29,6 +31,8 @@ class SimulatedSuccession {
 
   // Workers then come back with terms that nobody holds, as from coordinators that are long gone.
   bool has_dead_terms = false;
+  // Their folders are then found damaged as they take over.
+  bool has_rotting_standbys = false;
 
  private:
   class Leading;
@@ -58,7 +62,7 @@ class SimulatedSuccession {
 
   // simulated_succession.cpp: the programs.
   void start(MachineId id);
-  void lead(MachineId id, bool takes_over);
+  void lead(MachineId id, bool takes_over, const Epochs& followed = {});
 
   // succession_test.cpp: the network, the faults and the promises.
   bool is_up(MachineId id) const { return machines_[id].life && !machines_[id].life->is_over; }
@@ -69,6 +73,7 @@ class SimulatedSuccession {
   void end_life(MachineId id);
   void crash(MachineId id);
   void inject_fault();
+  void rot(SimulatedEpochDisk& ledger);
   void operate();
   void note(MachineId id, const std::string& text);
   void on_takeover(MachineId id, Term from);

@@ -90,6 +90,12 @@ void SimulatedSuccession::inject_fault() {
   }
 }
 
+void SimulatedSuccession::rot(SimulatedEpochDisk& ledger) {
+  constexpr const char* kKinds[] = {".segments", ".manifest", ".joined"};
+  for (uint64_t flips = 1 + world_.random.below(3); flips > 0; --flips)
+    ledger.corrupt(kKinds[world_.random.below(std::size(kKinds))], world_.random);
+}
+
 void SimulatedSuccession::operate() {
   if (world_.now() - last_led_ < 7s) return;
   for (MachineId id = 0; id < kHeads; ++id) crash(id);
@@ -106,8 +112,7 @@ void SimulatedSuccession::on_takeover(MachineId id, Term from) {
   ++report_.takeovers;
   report_.rivalries += std::ranges::any_of(machines_, [](const Machine& each) { return each.leading; });
   require(succeeded_.emplace(from.number, from.nonce).second, "two standbys took over from one coordinator");
-  SimulatedEpochDisk durable = machines_[id].disk.clone();
-  durable.lose_power(world_.random.next());
+  SimulatedEpochDisk durable = machines_[id].disk.after_power_cut(world_.random.next());
   const auto history = load_history(durable);
   require(history && (shown_.empty() || history->end() >= shown_.back().end), "a shown commit was lost");
 }
@@ -154,10 +159,28 @@ TEST(Succession, every_schedule_keeps_the_promises) {
     total.takeovers += report.takeovers;
     total.rivalries += report.rivalries;
     total.resumes += report.resumes;
+    total.recalls += report.recalls;
+    EXPECT_EQ(report.mendings, 0) << "the notes differ from the folder, in schedule " << seed;
   }
   fmt::print("{} takeovers, {} beside a live coordinator; {} resumes\n", total.takeovers, total.rivalries,
              total.resumes);
   EXPECT_GE(total.rivalries, count / 50);
+  EXPECT_GE(total.recalls, total.takeovers / 2);
+}
+
+TEST(Succession, a_standby_mends_the_damage_that_it_finds_after_its_takeover) {
+  const auto [first, count] = seeds(200);
+  uint32_t mendings = 0;
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    SimulatedSuccession succession(seed, SimulatedSuccession::Bug::kNone);
+    succession.has_rotting_standbys = true;
+    const auto report = succession.run();
+    if (count == 1) fmt::print("{}", report.log);
+    EXPECT_EQ(report.violation, "") << "replay it with SLOWLIGHT_SEEDS=" << seed << ":1";
+    mendings += report.mendings;
+  }
+  fmt::print("{} takeovers were halted to mend the folder\n", mendings);
+  EXPECT_GE(mendings, count / 20);
 }
 
 TEST(Succession, dead_terms_break_no_promise) {

@@ -129,8 +129,7 @@ Pins pins_read(const RunInputs& inputs, const History& history, const Places& pl
     const bool is_own = is_below(pin.path, std::string(kWorkingFolder)) || places.is_found_program(pin.path);
     if (model_of(inputs, history) == 1 || (is_own && !history.is_complete())) pins.push_back(pin);
   }
-  for (const Manifest& manifest : history.epochs)
-    pins.insert(pins.end(), manifest.pins.begin(), manifest.pins.end());
+  history.epochs.add_pins_to(pins);
   return pins;
 }
 

@@ -173,8 +173,7 @@ Pins usable_pins(const History& history, const Path& blob_folder) {
     return is_precaution && access((blob_folder / pin.blob.name().data()).c_str(), R_OK) != 0 &&
            (errno == EACCES || pin.kind == EntryKind::kFolder);
   });
-  for (const Manifest& manifest : history.epochs)
-    pins.insert(pins.end(), manifest.pins.begin(), manifest.pins.end());
+  history.epochs.add_pins_to(pins);
   return pins;
 }
 
@@ -231,8 +230,7 @@ std::shared_ptr<StoredInputs> StoredInputs::of(const Path& folder, const History
     std::erase_if(stored->answers, [](const auto& answer) { return recipe_in(answer.first).has_value(); });
   stored->blob_folder = folder / kLedgerFolder / kBlobFolder;
   stored->pins = usable_pins(history, stored->blob_folder);
-  for (const Manifest& manifest : history.epochs)
-    std::ranges::copy(manifest.pins, std::back_inserter(stored->asked));
+  history.epochs.add_pins_to(stored->asked);
   return stored;
 }
 

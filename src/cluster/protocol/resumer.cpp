@@ -67,6 +67,7 @@ struct Resumer::Round {
   Findings findings;
   std::optional<History> history;  // to begin from
   bool trusts_folder = false;
+  bool is_recalled = false;  // the history, and not read
 };
 
 Resumer::Resumer(RunPolicy policy, WorkerPool& pool, WorkerDisks& disks, Executor& executor, Folder& folder,
@@ -85,7 +86,7 @@ void Resumer::stop() {
 
 void Resumer::fail(Outcome outcome) {
   stop();
-  if (has_halted_ && outcome.status == Status::kRefused) outcome.status = Status::kAborted;
+  if (!halted_for_.empty() && outcome.status == Status::kRefused) outcome.status = Status::kAborted;
   listener_.fail(std::move(outcome));
 }
 
@@ -99,7 +100,9 @@ bool Resumer::has_news() const {
   });
 }
 
-bool Resumer::is_settled() const { return stage_ == Stage::kWatching && !round_ && !has_news(); }
+bool Resumer::is_settled() const {
+  return stage_ == Stage::kWatching && !round_ && !unchecked_ && !has_news();
+}
 
 bool Resumer::may_start() const {
   return stage_ == Stage::kWatching &&
@@ -122,9 +125,11 @@ void Resumer::tick(WallDuration elapsed) {
   if (trusted_epochs_ && stage_ == Stage::kWatching &&
       (running_->epochs.size() > *trusted_epochs_ || since_round_ > policy_.failure_timeout))
     trusted_epochs_.reset();
-  if (stage_ == Stage::kWatching && is_due && !trusted_epochs_) look();
-  if (stage_ == Stage::kHalting && listener_.halt()) {
+  if (stage_ == Stage::kWatching && (is_due || unchecked_) && !trusted_epochs_)
+    unchecked_ ? check_folder() : look();
+  if (stage_ == Stage::kHalting && listener_.halt(halted_for_)) {
     stage_ = Stage::kWaiting;
+    unchecked_.reset();
     waited_ = {};
     take(true);
   } else if (stage_ == Stage::kWaiting) {
@@ -136,7 +141,7 @@ void Resumer::wait(bool is_due) {
   const Latecomers latecomers = listener_.latecomers();
   const bool is_over = waited_ >= policy_.join_timeout || latecomers == Latecomers::kNone;
   const uint32_t wanted = listener_.takes_over() ? 1 : listener_.workers_wanted();
-  if (pool_.size() < wanted && !has_halted_) {
+  if (pool_.size() < wanted && halted_for_.empty()) {
     if (waited_ >= policy_.join_timeout)
       fail({Status::kRefused, fmt::format("only {} of {} workers joined", pool_.size(), wanted)});
   } else if (is_over || is_due) {
@@ -179,7 +184,8 @@ void Resumer::take(bool with_workers) {
   const Latecomers latecomers = listener_.latecomers();
   round->may_wait = !with_workers || (waited_ < policy_.join_timeout && latecomers != Latecomers::kNone);
   round->trusts_folder = !with_workers && listener_.takes_over();
-  auto work = [this, round, awaits_listed = round->may_wait && latecomers == Latecomers::kExpected] {
+  auto work = [this, round, awaits_listed = round->may_wait && latecomers == Latecomers::kExpected,
+               followed = round->trusts_folder ? listener_.followed() : Epochs()] {
     Disk& ledger = folder_.ledger_in_place();
     auto run = load_run(ledger);
     const bool is_lost = !run;
@@ -188,9 +194,14 @@ void Resumer::take(bool with_workers) {
     if (const std::string objection = folder_.objection(run->id, round->disks, round->ids);
         !objection.empty())
       throw InputError("{}", objection);
-    const History own = survey_history(ledger, std::move(*run));
-    round->trusts_folder = round->trusts_folder && !is_lost && own.unproven.empty() && !own.is_complete() &&
-                           load_manifests_set_aside(ledger).empty();
+    const auto is_trusted = [&](const History& history) {
+      return round->trusts_folder && !is_lost && history.unproven.empty() && !history.is_complete() &&
+             !has_branch_set_aside(ledger, history.epochs.size());
+    };
+    const auto recalled = recall_history(ledger, *run, followed);
+    round->is_recalled = recalled && is_trusted(*recalled);
+    const History own = round->is_recalled ? *recalled : survey_history(ledger, std::move(*run));
+    round->trusts_folder = round->is_recalled || is_trusted(own);
     if (!round->trusts_folder)
       round->findings = import_history(round->holders, ledger, own, is_lost, round->may_wait);
     if (!round->findings.conflict.empty() || (round->may_wait && !round->findings.missing.empty())) return;
@@ -218,6 +229,7 @@ void Resumer::on_taken(Round& round, const JobResult& result) {
   if (round.history) {
     stage_ = Stage::kWatching;
     if (round.trusts_folder) trusted_epochs_ = round.history->epochs.size();
+    if (round.is_recalled) unchecked_ = round.history->epochs.back();
     running_ = &listener_.begin(std::move(*round.history));
   }
   for (const std::string& note : round.findings.notes) tell_once(note);
@@ -232,6 +244,25 @@ void Resumer::on_taken(Round& round, const JobResult& result) {
     tell_once(fmt::format("{}{} Waiting up to {:g} s for more workers, as --join-timeout says", missing,
                           missing.ends_with('.') ? "" : ".", to_seconds(policy_.join_timeout)));
   }
+}
+
+// Later epochs are being committed meanwhile, and are the coordinator's own.
+void Resumer::check_folder() {
+  const auto round = begin_round(false);
+  auto work = [this, last = *unchecked_] {
+    const History sound = load_history(folder_.ledger_in_place()).value_or(History{});
+    if (sound.epochs.size() <= last.epoch || sound.epochs[last.epoch].identity() != last.identity())
+      throw Error("{}/ was damaged while this standby followed", kLedgerFolder);
+  };
+  executor_.run(JobQueue::kCopies, std::move(work), [this, round](const JobResult& result) {
+    end_round(*round);
+    if (stage_ != Stage::kStopped) result.error ? halt(describe(result.error)) : unchecked_.reset();
+  });
+}
+
+void Resumer::halt(std::string cause) {
+  stage_ = Stage::kHalting;
+  halted_for_ = std::move(cause);
 }
 
 // By way of the commits' queue, after which all of that history is in the ledger.
@@ -263,9 +294,7 @@ void Resumer::on_looked(Round& round, const JobResult& result) {
   for (const std::string& note : round.findings.notes) tell_once(note);
   if (!round.findings.conflict.empty()) return fail({Status::kFailed, round.findings.conflict, true});
   if (!round.objection.empty()) return fail({Status::kRefused, round.objection});
-  if (!round.findings.can_gain) return;
-  stage_ = Stage::kHalting;
-  has_halted_ = true;
+  if (round.findings.can_gain) halt("a worker has joined with more of the run than the output folder has");
 }
 
 }  // namespace slowlight

@@ -7,8 +7,10 @@
 // that. What the run has passed by then is compared with it. A disk that fails is left out, and asked again
 // later.
 //
-// A standby that takes over has had every commit. If its folder is sound, the workers are asked only once the
-// run has gone on, since that takes time in proportion to the history.
+// A standby that takes over has had every commit, and has noted them. It goes on from its notes at once. Its
+// folder is read, and the workers are asked, only once the run has gone on, since both take time in
+// proportion to the history. Damage in the folder halts the coordinator too, whatever that has come to
+// meanwhile.
 #pragma once
 
 #include <atomic>
@@ -51,12 +53,13 @@ class Resumer final : private DiskReader {
     virtual const History& begin(History history) = 0;
     virtual uint32_t nonce() const = 0;
     // Ends the coordinator. It is called until it returns true, when nothing uses the folder any more.
-    virtual bool halt() = 0;
+    virtual bool halt(const std::string& cause) = 0;
     virtual void fail(Outcome outcome) = 0;
     virtual void notify(const std::string& text) = 0;
     virtual uint32_t workers_wanted() const = 0;
     // Any number of those may then have been lost with the coordinator, or be still on their way.
     virtual bool takes_over() const { return false; }
+    virtual Epochs followed() const { return {}; }
     virtual Latecomers latecomers() const = 0;
   };
 
@@ -73,6 +76,12 @@ class Resumer final : private DiskReader {
   bool is_stopped() const { return stage_ == Stage::kStopped; }
   // Until then, it does not know whether it needs any workers.
   bool has_looked_at_folder() const { return has_looked_; }
+
+  // The run has begun from epochs that the folder is yet to be found to hold. Until then nothing may be
+  // derived or copied from it, and the coordinator's end is not the run's.
+  bool doubts_folder() const { return unchecked_ && !is_stopped(); }
+  // No commit is coming that the reading could delay.
+  void put_off_no_longer() { trusted_epochs_.reset(); }
 
   // Every worker that is here has been asked, and nothing more came of it.
   bool is_settled() const;
@@ -95,6 +104,8 @@ class Resumer final : private DiskReader {
   std::shared_ptr<Round> begin_round(bool with_workers);
   void take(bool with_workers);
   void on_taken(Round& round, const JobResult& result);
+  void check_folder();
+  void halt(std::string cause);
   void look();
   void on_looked(Round& round, const JobResult& result);
   void end_round(const Round& round);
@@ -111,8 +122,9 @@ class Resumer final : private DiskReader {
   Stage stage_ = Stage::kWaiting;
   const History* running_ = nullptr;      // in kWatching
   std::optional<size_t> trusted_epochs_;  // a standby's, until there are more
+  std::optional<Manifest> unchecked_;     // the last of those, until the folder has been read
   bool has_looked_ = false;
-  bool has_halted_ = false;  // a coordinator
+  std::string halted_for_;  // why it last halted a coordinator; empty if it never has
   std::shared_ptr<Round> round_;
   WallDuration waited_{};       // for what is missing
   WallDuration since_round_{};  // began or ended

@@ -25,6 +25,7 @@ struct Job {
   bool takes_over = false;                 // it resumes the copy that this process has made as a standby
   std::optional<Outcome> ended;            // if so, and only the results are to be written
   std::optional<Interregnum> interregnum;  // if so, and it goes on
+  Epochs followed;                         // likewise: those that it has noted as it stored them
 };
 
 }  // namespace slowlight

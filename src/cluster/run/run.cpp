@@ -140,7 +140,7 @@ void Run::follow_coordinator() {
   inputs_->watch(surroundings_.policy.failure_timeout, log_);
   const auto& verdict = state_.in<course::Running>()->verdict;
   const bool has_ended = coordinator_->phase() == Phase::kEnded;
-  if (backlog_ != Work::kNone || (verdict && verdict->status == Status::kRefused) ||
+  if (backlog_ != Work::kNone || doubts_folder() || (verdict && verdict->status == Status::kRefused) ||
       (has_ended ? coordinator_->outcome().status == Status::kRefused : !coordinator_->has_run()))
     return;
   if (!coordinator_->has_run() && contents_.shown().has_crashed_after(coordinator_->history())) return;
@@ -294,7 +294,7 @@ void Run::open_office(const Office& office) {
 }
 
 bool Run::is_ready_for_standby() {
-  if (!state_.is<course::Running>() || is_ending()) return false;
+  if (!state_.is<course::Running>() || is_ending() || doubts_folder()) return false;
   if ((job_.resumes && !has_run()) || !coordinator()->history().unproven.empty()) return false;
   if (reserve_ == Work::kNone) {
     reserve_ = Work::kUnderWay;

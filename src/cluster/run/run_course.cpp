@@ -42,16 +42,15 @@ const History& RunCourse::begin(History history) {
   return coordinator_->history();
 }
 
-bool RunCourse::halt() {
+bool RunCourse::halt(const std::string& cause) {
   if (Running* running = state_.in<Running>()) {
     course::Handover& handover = state_.move_to(Halting{*running}).handover;
-    if (coordinator_->has_run())
-      notify("a worker has joined with more of the run than the output folder has");
+    if (coordinator_->has_run()) notify(cause);
     if (coordinator_->is_recovering() && coordinator_->recoveries() > 0)
       handover.recoveries = coordinator_->recoveries() - 1;
     for (const auto& [worker, member] : coordinator_->workers().members())
       handover.lent[worker] = member.machine.threads;
-    coordinator_->end({Status::kAborted, "the workers hold more of the run"});
+    coordinator_->end({Status::kAborted, cause});
     if (leader()) leader()->on_halted();
   }
   if (coordinator_->phase() != Phase::kEnded || uses_coordinator()) return false;
@@ -129,7 +128,9 @@ void RunCourse::run_on(Running& running, WallDuration elapsed) {
   coordinator_->tick(elapsed);
   follow_coordinator();
   running.age += elapsed;
-  if (coordinator_->phase() != Phase::kEnded || awaits_copies(running)) return;
+  if (coordinator_->phase() != Phase::kEnded) return;
+  if (resumer_) resumer_->put_off_no_longer();
+  if (doubts_folder() || awaits_copies(running)) return;
   const Outcome outcome = running.verdict.value_or(coordinator_->outcome());
   if (resumer_) resumer_->stop();
   if (leader()) leader()->end(outcome);

@@ -34,7 +34,7 @@ struct Running {
   WallDuration age{};
   std::optional<Outcome> verdict;  // which overrules the coordinator's
 };
-// A latecomer has a longer history.
+// A latecomer has a longer history, or a standby's folder is damaged.
 struct Halting {
   using After = From<Running>;
   Running running;  // in case it is to end instead
@@ -86,8 +86,9 @@ class RunCourse : protected Resumer::Listener, private DiskReader {
   // Ends the opening, unless begin() does so for a new run.
   void on_opened(const std::optional<std::string>& refusal);
   const History& begin(History history) override;
-  bool halt() override;
+  bool halt(const std::string& cause) override;
   void fail(Outcome outcome) override;
+  bool doubts_folder() const { return resumer_ && resumer_->doubts_folder(); }
   void stand_down(const std::string& reason);
   // Ends conclude().
   void leave(const Outcome& outcome);
@@ -119,6 +120,7 @@ class RunCourse : protected Resumer::Listener, private DiskReader {
   uint32_t nonce() const override { return coordinator_->incarnation().nonce; }
   uint32_t workers_wanted() const override { return job_.workers; }
   bool takes_over() const override { return job_.takes_over; }
+  Epochs followed() const override { return job_.followed; }
   bool awaits_copies(const course::Running& running) const;
   void run_on(course::Running& running, WallDuration elapsed);
   void refuse(Outcome outcome);

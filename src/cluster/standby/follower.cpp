@@ -61,8 +61,13 @@ std::optional<Follower::Verdict> Follower::verdict() const {
   // An end that the folder tells stands, unless a coordinator has said otherwise.
   const bool leaves_folder =
       end && (end->status == Outcome::Status::kRefused || is_replaced || (settings_.shows_end && !left_at_));
-  return Verdict{end,          office_.term, charter_, ballot_ ? ballot_->pact : note::Pact{},
-                 interregnum_, leaves_folder};
+  return Verdict{end,
+                 office_.term,
+                 charter_,
+                 ballot_ ? ballot_->pact : note::Pact{},
+                 interregnum_,
+                 leaves_folder,
+                 end ? Epochs() : receiver_.epochs()};
 }
 
 RunPolicy Follower::policy() const {

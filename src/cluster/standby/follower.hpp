@@ -69,6 +69,7 @@ class Follower {
     note::Pact pact;  // that it has won
     Interregnum interregnum;
     bool leaves_folder = false;  // as it is, and writes no results there
+    Epochs followed;             // as LedgerReceiver has them, if it is to take over
   };
 
   // The references outlive it, and it may be destroyed once it has a verdict.

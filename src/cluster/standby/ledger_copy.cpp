@@ -20,6 +20,11 @@ bool is_chain_record(const std::string& name) {
   return name.ends_with(".manifest") || name.ends_with(".replaced");
 }
 
+std::optional<EpochNumber> epoch_of_manifest(const std::string& name) {
+  if (!name.ends_with(".manifest")) return std::nullopt;
+  return std::strtoul(name.c_str(), nullptr, 10);
+}
+
 // Each after what it refers to, except that the run's record first says whose they are.
 std::vector<std::string> copied_files(ReadableDisk& ledger) {
   std::vector<std::string> names = ledger.list("");
@@ -122,6 +127,8 @@ note::Holds LedgerReceiver::begin() {
     if (!history.unproven.contains(manifest.epoch))
       holds.files[segments_file(manifest)] = note::Holds::kProven;
   }
+  epochs_ = history.epochs;
+  if (!history.unproven.empty()) epochs_.keep_first(*history.unproven.begin());
   for (const std::string& name : ledger_.list(kBlobFolder)) {  // A damaged one counts as missing.
     if (const auto blob = blob_named(name); blob && holds_blob(ledger_, *blob))
       holds.files[blob_file(*blob)] = note::Holds::kProven;
@@ -134,16 +141,33 @@ note::Holds LedgerReceiver::begin() {
   return holds;
 }
 
+void LedgerReceiver::set_aside(const std::string& name) {
+  epochs_.keep_first(epoch_of_manifest(name).value_or(0));
+  set_record_aside(ledger_, name);
+}
+
+// It also takes up again those that lay beyond one that has now been mended.
+void LedgerReceiver::note_manifests_up_to(EpochNumber last) {
+  while (epochs_.size() <= last) {
+    auto next = load_manifest(ledger_, epochs_.size());
+    if (!next ||
+        (!epochs_.empty() && (next->previous != epochs_.back().identity() || !epochs_.back().joins(*next))))
+      return;
+    epochs_.push_back(std::move(*next));
+  }
+}
+
 void LedgerReceiver::store(const note::Files& files) {
-  for (const std::string& name : files.set_aside) set_record_aside(ledger_, name);
+  for (const std::string& name : files.set_aside) set_aside(name);
   for (const auto& [name, bytes, is_last] : files.pieces) {
     if (name.starts_with('/') || name.find("..") != name.npos) throw Error("{} is no file of a run", name);
     if (!file_) file_.emplace(ledger_, name);
     file_->append(bytes);
     if (!is_last) continue;
-    if (is_chain_record(name)) set_record_aside(ledger_, name);  // of an epoch that the coordinator gave up
-    if (!file_->finish()) file_->replace();                      // a damaged one
+    if (is_chain_record(name)) set_aside(name);  // of an epoch that the coordinator gave up
+    if (!file_->finish()) file_->replace();      // a damaged one
     file_.reset();
+    if (const auto epoch = epoch_of_manifest(name)) note_manifests_up_to(*epoch);
   }
 }
 

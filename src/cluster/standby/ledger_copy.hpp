@@ -47,8 +47,15 @@ class LedgerReceiver {
   // Each file whose last piece is among them is durable on return.
   void store(const note::Files& files);
 
+  // Those that it has read or stored, up to the first that was damaged or did not follow the one before.
+  const Epochs& epochs() const { return epochs_; }
+
  private:
+  void set_aside(const std::string& name);
+  void note_manifests_up_to(EpochNumber last);
+
   Disk& ledger_;
+  Epochs epochs_;
   std::optional<NewFile> file_;
 };
 

@@ -37,6 +37,11 @@ std::vector<std::pair<uint32_t, std::string>> numbered(std::span<const std::stri
   return files;
 }
 
+uint32_t last_incarnation_among(std::span<const std::string> names) {
+  const auto used = numbered(names, ".incarnation");
+  return used.empty() ? 0 : used.back().first;
+}
+
 struct Candidate {
   Manifest manifest;
   std::optional<uint32_t> model;  // of the record of replacements that lists it
@@ -139,8 +144,7 @@ History read_history(ReadableDisk& ledger, RunRecord run, bool reads_segments) {
     history.epochs.push_back(std::move(next->manifest));
     if (!strays.empty()) strays.erase(history.head());
   }
-  if (const auto used = numbered(names, ".incarnation"); !used.empty())
-    history.incarnations = std::max(history.incarnations, used.rbegin()->first);
+  history.incarnations = std::max(history.incarnations, last_incarnation_among(names));
   return history;
 }
 
@@ -166,6 +170,13 @@ std::vector<Manifest> load_manifests_set_aside(ReadableDisk& ledger) {
     }
   }
   return manifests;
+}
+
+bool has_branch_set_aside(ReadableDisk& ledger, size_t epochs) {
+  const std::vector<Manifest> aside = load_manifests_set_aside(ledger);
+  return std::ranges::any_of(aside, [&](const Manifest& each) {
+    return each.epoch >= epochs || std::ranges::count(aside, each.previous, &Manifest::identity) > 0;
+  });
 }
 
 std::string manifest_file(EpochNumber epoch) { return fmt::format("{:06}.manifest", epoch); }
@@ -281,6 +292,17 @@ History survey_history(ReadableDisk& ledger, RunRecord run) {
 std::optional<History> survey_history(ReadableDisk& ledger) {
   auto run = load_run(ledger);
   return run ? std::optional(survey_history(ledger, std::move(*run))) : std::nullopt;
+}
+
+std::optional<History> recall_history(ReadableDisk& ledger, RunRecord run, Epochs noted) {
+  if (noted.empty() || noted[0].previous != run.id) return std::nullopt;
+  const Manifest& last = noted.back();
+  const std::vector<std::string> names = ledger.list_others("");
+  if (load_manifest(ledger, last.epoch).value_or(last).identity() != last.identity() ||
+      load_manifest(ledger, last.epoch + 1) || !numbered(names, kReplacedSuffix).empty())
+    return std::nullopt;
+  const uint32_t incarnations = std::max(last.incarnation.number, last_incarnation_among(names));
+  return History{std::move(run), std::move(noted), incarnations};
 }
 
 void require_whole(ReadableDisk& ledger) {

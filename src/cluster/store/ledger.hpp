@@ -49,6 +49,8 @@ std::vector<Manifest> load_spares(ReadableDisk& ledger, RunId run);
 // stay, to be compared with what takes their place.
 void set_record_aside(Disk& ledger, const std::string& name);
 std::vector<Manifest> load_manifests_set_aside(ReadableDisk& ledger);
+// Whether those may be more than single attempts, which were given up, at some of its first `epochs`.
+bool has_branch_set_aside(ReadableDisk& ledger, size_t epochs);
 
 std::string manifest_file(EpochNumber epoch);
 std::string segments_file(const Manifest& manifest);
@@ -68,6 +70,10 @@ void store_replacements(Disk& ledger, uint32_t number, std::span<const Manifest>
 // or damaged.
 std::optional<History> survey_history(ReadableDisk& ledger);
 History survey_history(ReadableDisk& ledger, RunRecord run);
+
+// What survey_history() would give if no epoch is damaged, from the epochs that a standby has noted
+// as it stored them. It reads only the last. Nothing if the ledger ends otherwise, or has replacements.
+std::optional<History> recall_history(ReadableDisk& ledger, RunRecord run, Epochs noted);
 
 // Reads all of it, with the stored files. Throws Error unless that is a complete run with no damage.
 void require_whole(ReadableDisk& ledger);
