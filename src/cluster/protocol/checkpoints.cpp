@@ -62,11 +62,9 @@ Holders holders_of(CheckpointId id, const RunWorkers& workers, std::span<const R
   return holders;
 }
 
-std::optional<Checkpoints::Restore> plan_restore(const Checkpoint& checkpoint, const RunWorkers& workers,
-                                                 std::span<const RunWorkers::Member> depots,
+std::optional<Checkpoints::Restore> plan_restore(const Checkpoint& checkpoint, Holders holders,
+                                                 const RunWorkers& workers,
                                                  const placement::Placement& placement) {
-  Holders holders = holders_of(checkpoint.id, workers, depots);
-  if (holders.empty()) return std::nullopt;
   std::map<std::pair<PartitionId, PartitionId>, std::vector<ElementId>> moves;  // by new owner and part
   for (ElementId element = 0; element < placement.owners.size(); ++element) {
     moves[{placement.owners[element], checkpoint.parts.at(element)}].push_back(element);
@@ -92,11 +90,17 @@ std::optional<Checkpoints::Restore> plan_restore(const Checkpoint& checkpoint, c
 }  // namespace
 
 Checkpoints::Checkpoints(const History& history, WallDuration interval)
-    : run_(history.run.id), interval_s_(to_seconds(interval)) {
-  for (const Manifest& manifest : history.epochs) {
-    if (history.unproven.contains(manifest.epoch)) break;
-    for (const Checkpoint& checkpoint : manifest.checkpoints) valid_[checkpoint.id] = checkpoint;
+    : run_(history.run.id), interval_s_(to_seconds(interval)), inherited_(history.epochs) {
+  for (const Epochs::Outline& some : inherited_.outline()) {
+    if (!history.unproven.empty() && *history.unproven.begin() < some.end) break;
+    for (const CheckpointId id : some.checkpoints) valid_[id] = some.end - 1;
   }
+}
+
+Checkpoint Checkpoints::look_up(CheckpointId id) const {
+  if (const auto* own = std::get_if<Checkpoint>(&valid_.at(id))) return *own;
+  const Manifest manifest = inherited_[std::get<EpochNumber>(valid_.at(id))];
+  return *std::ranges::find(manifest.checkpoints, id, &Checkpoint::id);
 }
 
 void Checkpoints::start(const std::optional<CheckpointId>& restored) {
@@ -227,7 +231,8 @@ std::optional<CheckpointId> Checkpoints::newest_held(const RunWorkers& workers,
                                                      const std::set<WorkerId>& absent) const {
   for (auto entry = valid_.rbegin(); entry != valid_.rend(); ++entry) {
     const Holders holders = holders_of(entry->first, workers, depots, absent);
-    if (std::ranges::all_of(entry->second.parts, [&](PartitionId part) { return holders.contains(part); }))
+    if (!holders.empty() && std::ranges::all_of(look_up(entry->first).parts,
+                                                [&](PartitionId part) { return holders.contains(part); }))
       return entry->first;
   }
   return std::nullopt;
@@ -237,7 +242,10 @@ std::optional<Checkpoints::Restore> Checkpoints::best(const RunWorkers& workers,
                                                       std::span<const RunWorkers::Member> depots,
                                                       const placement::Placement& placement) const {
   for (auto entry = valid_.rbegin(); entry != valid_.rend(); ++entry) {
-    if (auto restore = plan_restore(entry->second, workers, depots, placement)) return restore;
+    Holders holders = holders_of(entry->first, workers, depots);
+    if (holders.empty()) continue;
+    if (auto restore = plan_restore(look_up(entry->first), std::move(holders), workers, placement))
+      return restore;
   }
   return std::nullopt;
 }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <variant>
 #include <vector>
 
 #include "cluster/protocol/failure_rate.hpp"
@@ -98,11 +99,14 @@ class Checkpoints {
 
   double prudent_interval_s() const;
   // And the newest that is recorded: those of a replay are not, until the next commit.
+  Checkpoint look_up(CheckpointId id) const;
   void keep_last(size_t count);
 
   RunId run_;
   double interval_s_;
-  std::map<CheckpointId, Checkpoint> valid_;
+  Epochs inherited_;
+  // A long run has inherited thousands, of which only the epoch is kept whose manifest describes it.
+  std::map<CheckpointId, std::variant<Checkpoint, EpochNumber>> valid_;
   std::vector<CheckpointId> kept_;  // each part of these was stored; oldest first
   std::set<CheckpointId> unrecorded_;
   std::optional<Making> making_;

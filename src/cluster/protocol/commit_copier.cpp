@@ -61,8 +61,8 @@ void CommitCopier::start(Incarnation incarnation, const RunWorkers& workers) {
   is_done_ = history_.epochs.empty();
   if (is_done_) return;
   std::vector<Stretch> committed;
-  for (const Manifest& manifest : history_.epochs)
-    extend(committed, {manifest.incarnation, manifest.epoch, manifest.epoch + 1});
+  for (const Epochs::Outline& some : history_.epochs.outline())
+    extend(committed, {some.incarnation, some.first, some.end});
   for (const Stretch& stretch : committed) {
     for (PartitionId part = 0; part < history_.epochs[stretch.first].segments.size(); ++part)
       segments_[part].push_back(stretch);

@@ -164,6 +164,14 @@ class Epochs {
     mutable Block block_;
   };
 
+  // Epochs in a row from one incarnation, of which only the last may name checkpoints or pins.
+  struct Outline {
+    Incarnation incarnation;
+    EpochNumber first = 0, end = 0;
+    std::vector<CheckpointId> checkpoints;
+    bool has_pins = false;
+  };
+
   Epochs() = default;
   Epochs(std::initializer_list<Manifest> manifests) : last_(manifests) {}
 
@@ -180,7 +188,8 @@ class Epochs {
   void replace(const Manifest& manifest);  // of its epoch
   void keep_first(size_t count);
 
-  // Of all epochs, in order.
+  // Of all epochs, in order. Neither takes longer for the plain ones of a long run.
+  std::vector<Outline> outline() const;
   void add_pins_to(Pins& pins) const;
 
  private:
@@ -189,8 +198,15 @@ class Epochs {
   // `block` keeps it, if it was packed.
   const Manifest& find(size_t epoch, Block& block) const;
 
-  std::vector<std::shared_ptr<const Bytes>> packed_;
-  std::vector<bool> has_pins_;  // by block. Few of a long run's have.
+  struct Packed {
+    explicit Packed(std::vector<Manifest> manifests);
+    std::vector<Manifest> unpack() const;
+
+    std::vector<Outline> outline;
+    Bytes bytes;
+  };
+
+  std::vector<std::shared_ptr<const Packed>> packed_;
   std::vector<Manifest> last_;  // empty only if there are none
 };
 
