@@ -14,6 +14,7 @@
 #include "base/room_wait.hpp"
 #include "base/short_path.hpp"
 #include "base/side_by_side.hpp"
+#include "base/system.hpp"
 #include "base/take_tree.hpp"
 
 namespace slowlight {
@@ -22,8 +23,10 @@ namespace {
 constexpr size_t kFilesPerThread = 4;
 constexpr size_t kStatusesPerThread = 1024;
 
-// Syncing more than these one by one takes longer than waiting for other users' writes too.
-constexpr size_t kFilesSyncedApartMax = 40'000;
+// Syncing a whole file system waits for other users' writes too. Syncing one file by itself takes as long as
+// writing so much of those, and a few files take no time either way.
+constexpr uint64_t kDirtyKibPerFile = 24;
+constexpr size_t kFewFiles = 1000;
 
 // A growing file goes to the disk in such pieces, or the run's end would wait for its last half minute.
 constexpr uint64_t kFlushedPieceBytes = 8 << 20;
@@ -31,6 +34,20 @@ constexpr uint64_t kFlushedPieceBytes = 8 << 20;
 // Of all the rest if `bytes` is zero. This only hastens, so it may fail.
 void start_flush(const Fd& file, uint64_t from, uint64_t bytes) {
   sync_file_range(file.get(), static_cast<off_t>(from), static_cast<off_t>(bytes), SYNC_FILE_RANGE_WRITE);
+}
+
+// FUSE, for one, does not pass it on to its server.
+bool honours_syncfs(const Fd& folder) {
+  constexpr std::array<int64_t, 5> kTypes = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                             TMPFS_MAGIC, NFS_SUPER_MAGIC};
+  struct statfs system {};
+  return folder && fstatfs(folder.get(), &system) == 0 && std::ranges::count(kTypes, system.f_type) > 0;
+}
+
+// Of the whole machine.
+uint64_t dirty_kib() {
+  return read_number("/proc/meminfo", "Dirty:").value_or(UINT32_MAX) +
+         read_number("/proc/meminfo", "Writeback:").value_or(0);
 }
 
 XXH64_state_t new_hash() {
@@ -56,6 +73,9 @@ int64_t with_room(const std::string& path, const std::function<int64_t()>& call)
 void make_parents(const Path& path) { RoomWait::make_folders(path.parent_path()); }
 
 }  // namespace
+
+DerivedFiles::DerivedFiles(Path folder)
+    : folder_(std::move(folder)), file_system_(open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
 
 DerivedFiles::Stamp::Stamp(const struct stat& status)
     : bytes(status.st_size), modified_ns(status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec) {}
@@ -219,22 +239,22 @@ void DerivedFiles::write_list() const {
   replace_file(folder_ / kFileListName, rows);
 }
 
-// FUSE does not pass a syncfs on to its server.
-bool DerivedFiles::is_synced_whole() const {
-  struct statfs system {};
-  return entries_.size() > kFilesSyncedApartMax && statfs(folder_.c_str(), &system) == 0 &&
-         system.f_type != FUSE_SUPER_MAGIC;
+// A failure may be that of another's file, and is told only once. Each file's own sync then has the answer.
+bool DerivedFiles::sync_whole() {
+  std::unique_lock lock(mutex_);
+  const size_t files = entries_.size();
+  lock.unlock();
+  if (files <= kFewFiles || !honours_syncfs(file_system_) || dirty_kib() > files * kDirtyKibPerFile)
+    return false;
+  if (syncfs(file_system_.get()) < 0) file_system_ = Fd();
+  return static_cast<bool>(file_system_);
 }
 
 // With all the data on its way first, the device gets long queues.
 void DerivedFiles::start_flushing() {
+  if (sync_whole()) return;
   std::vector<std::string> paths;
   std::unique_lock lock(mutex_);
-  if (is_synced_whole()) {
-    lock.unlock();
-    if (const Fd folder{open(folder_.c_str(), O_RDONLY | O_CLOEXEC)}) syncfs(folder.get());
-    return;
-  }
   for (const auto& [name, entry] : entries_) paths.push_back(folder_.native() + '/' + name);
   lock.unlock();
   const auto flush = [&](size_t index) {
@@ -244,8 +264,8 @@ void DerivedFiles::start_flushing() {
 }
 
 // Side by side, so that the file system can serve many with one flush.
-void DerivedFiles::make_durable() const {
-  if (is_synced_whole()) return expect_success(syncfs(open_file(folder_, O_RDONLY).get()), folder_);
+void DerivedFiles::make_durable() {
+  if (sync_whole()) return;
   constexpr size_t kThreadsMax = 128;
   std::set<std::string> folders{""};
   std::vector<std::string> names{kFileListName};

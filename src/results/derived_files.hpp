@@ -24,7 +24,7 @@ inline constexpr const char* kFileListName = "files.csv";
 // Threads may change files side by side, each in its own part of the tree.
 class DerivedFiles {
  public:
-  explicit DerivedFiles(Path folder) : folder_(std::move(folder)) {}
+  explicit DerivedFiles(Path folder);
 
   const Path& folder() const { return folder_; }
   size_t size() const { return entries_.size(); }
@@ -58,7 +58,7 @@ class DerivedFiles {
   void start_flushing();
 
   // Returns once these files, their list and their folders would survive a power cut.
-  void make_durable() const;
+  void make_durable();
 
  private:
   struct Stamp {
@@ -79,10 +79,11 @@ class DerivedFiles {
   void change(const std::string& name, const auto& action);
   void note_damage(const std::string& name);
   bool differs(const std::string& name, const Entry& entry, bool if_in_doubt) const;
-  bool is_synced_whole() const;
+  bool sync_whole();  // if that is quicker. Returns whether it did.
   uint64_t checksum_of(const std::string& name, const Entry& entry) const;
 
   Path folder_;
+  Fd file_system_;    // open from the start, since syncfs() tells of the errors that came after that
   std::mutex mutex_;  // guards what follows while files change, but not what an entry holds
   Entries entries_;
   std::map<std::string, bool> unlisted_;  // true for a folder, false for a link

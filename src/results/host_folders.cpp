@@ -214,7 +214,7 @@ void HostFolders::add_epoch(const CommittedEpoch& epoch) {
         waiting.ops.push_back(op);
       }
     }
-    if (waiting.bytes > kWaitingBytesMax) due.push_back(host);
+    if (waiting.bytes > kWaitingBytesMax || !begun_.contains(host)) due.push_back(host);
   }
   apply(std::exchange(due, {}));
 
@@ -253,7 +253,7 @@ void HostFolders::apply(std::span<const HostId> hosts) {
   for (const std::vector<FileOp>& own : ops) {
     const FileOp& first = own.front();
     const bool makes_file = first.kind == FileOp::Kind::kCreate || (is_write(first) && !first.data.empty());
-    if (makes_file && begun_.insert(first.host).second)
+    if (begun_.insert(first.host).second && makes_file)
       mkdir(fmt::format("{}/hosts/h{}", files_.folder().native(), first.host).c_str(),
             0777);  // or else later
   }

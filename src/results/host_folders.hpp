@@ -1,7 +1,8 @@
 // hosts/h<i>/: replays the guests' changes to their folders.
 //
 // Appending to a file costs as much as deriving fifty rows. So where thousands of hosts each write a little
-// in every epoch, they take turns, and a host's changes wait for up to 16 epochs.
+// in every epoch, they take turns, and a host's changes wait for up to 16 epochs. Its first do not wait:
+// folders can only be made one at a time, which would hold up the end of a short run.
 #pragma once
 
 #include <map>
