@@ -1,18 +1,13 @@
 // Reads drops.csv.zst in order of time, checking that each row names a real place and packet.
 //
-// It is by far the longest table, and three checks need it. So it is read once, with its frames parsed ahead
-// on all cores, and it keeps the totals.
+// It can be the longest table, and three checks need it. So it is read once, and it keeps the totals.
 #pragma once
 
 #include <xxhash.h>
 
 #include <array>
-#include <deque>
-#include <future>
-#include <optional>
 
-#include "base/frame_reader.hpp"
-#include "base/table_reader.hpp"
+#include "verify/frame_table.hpp"
 #include "verify/record.hpp"
 
 namespace slowlight::verify {
@@ -51,26 +46,15 @@ class DropLog {
   const Totals& totals();
 
  private:
-  struct Block {
-    Bytes text;  // whole rows
-    std::vector<Drop> drops;
-    bool is_malformed = false;
-  };
-
-  Block unpack(ByteView frame, bool has_header) const;
-  std::vector<Drop> parse(ByteView text, uint64_t rows_before, Drop last) const;
+  Drop parse(const TableReader& row) const;
   bool next_block();
 
   const Record& record_;
-  const std::string header_;
-  FrameReader file_;
-  size_t frames_ = 0;
-  bool has_ended_ = false;
-  std::deque<std::future<Block>> ahead_;
-
-  std::vector<Drop> drops_;  // of the present block
+  FrameTable<Drop> table_;
+  std::span<const Drop> drops_;  // of the present block
   size_t taken_ = 0;
-  uint64_t rows_before_ = 1;
+  Drop last_;  // of those
+  bool has_ended_ = false;
   Totals totals_;
   std::exception_ptr error_;
 };

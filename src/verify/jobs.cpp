@@ -310,6 +310,8 @@ size_t Jobs::check() {
   check_links();
   booking_.join();
   take_trace_ends();
+  Aside rounds;
+  rounds.start([this] { check_rounds(); });
   const json& summary = record_.summary.json;
   const json& claimed = summary.at("jobs");
   // A file's job that would start after `stop` is in no table.
@@ -343,7 +345,7 @@ size_t Jobs::check() {
                  is_cut && marks_cut_jobs() ? json() : json(ideal_done_ns - job.start_ns));
     check_path(key, job, !is_cut && job.done_ns != kNoEnd);
   }
-  check_rounds();
+  rounds.join();
   return jobs_.size();
 }
 

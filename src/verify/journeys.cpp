@@ -6,6 +6,7 @@
 #include "base/side_by_side.hpp"
 #include "verify/checks.hpp"
 #include "verify/faults.hpp"
+#include "verify/frame_table.hpp"
 
 namespace slowlight::verify {
 namespace {
@@ -56,6 +57,46 @@ int64_t count_sampled(const Record& record) {
   return total;
 }
 
+// A row of the trace.
+struct Event {
+  int64_t time_ps = 0;
+  uint64_t packet = 0;
+  int64_t seq = 0;
+  uint32_t link = 0;
+  bool leaves = false;
+  int64_t bytes = 0, done_ps = 0, needed_ps = 0;  // if so
+  int64_t destination = 0, ordinal = 0;           // if not, and the second only at a host
+};
+
+Event parse_event(const Record& record, const TableReader& row) {
+  const int64_t time_ps = row.integer(0);
+  row.expect(time_ps / 1000 <= record.summary.virtual_ns, "the event lies after the run's end");
+  const uint64_t link_id = row.integer(3);
+  row.expect(link_id < record.links.size(), "there is no such link");
+  const LinkRow& link = record.links[link_id];
+  const int64_t seq = row.integer(5);
+  const std::optional<uint64_t> packet = record.packet_id(row.integer(4), seq);
+  row.expect(packet.has_value(), "this packet was never sent");
+  const std::string_view kind = row.text(1);
+  Event event{time_ps, *packet, seq, static_cast<uint32_t>(link_id), kind == "send" || kind == "forward"};
+  const uint32_t node = event.leaves ? link.from : link.to;
+  row.expect(row.text(2) == record.node_names[node], "the link does not touch this node");
+  if (record.is_host(node)) {
+    row.expect(kind == "send" || kind == "receive", "a host can only send and receive");
+  } else {
+    row.expect(kind == "forward" || kind == "arrive", "a switch has only arrivals, which it forwards");
+  }
+  if (event.leaves) {
+    event.bytes = row.integer(7);
+    event.done_ps = row.integer(9);
+    event.needed_ps = serialization_ps(event.bytes, link.rate_bps);
+  } else {
+    event.destination = row.integer(6);
+    if (record.is_host(node)) event.ordinal = row.integer(10);
+  }
+  return event;
+}
+
 // Where a traced packet was last seen: on a link, or in the switch at its end.
 struct Whereabouts {
   uint32_t link = 0;
@@ -78,8 +119,9 @@ class Journeys {
  public:
   Journeys(const Record& record, DropLog& drops)
       : record_(record),
-        row_(record.folder / "trace.csv.zst",
-             "time_ps,event,node,link,src,seq,dst,bytes,tos,done_ps,ordinal"),
+        trace_(record.folder / "trace.csv.zst",
+               "time_ps,event,node,link,src,seq,dst,bytes,tos,done_ps,ordinal",
+               std::bind_front(parse_event, std::cref(record))),
         drops_(drops),
         faults_(record),
         links_(record.links.size()),
@@ -88,12 +130,13 @@ class Journeys {
 
   std::string check() {
     auto sample_size = std::async(std::launch::async, count_sampled, std::cref(record_));
-    while (row_.next()) {
-      row_.expect(row_.integer(0) >= now_ps_, "time goes backwards");
-      now_ps_ = row_.integer(0);
-      row_.expect(now_ps_ / 1000 <= record_.summary.virtual_ns, "the event lies after the run's end");
-      take_drops_before(now_ps_);
-      take_event();
+    for (std::span<const Event> events; !(events = trace_.next()).empty();) {
+      for (size_t at = 0; at < events.size(); ++at) {
+        const uint32_t later_link = events[std::min(at + 16, events.size() - 1)].link;
+        __builtin_prefetch(&record_.links[later_link]);
+        __builtin_prefetch(&links_[later_link]);
+        take(events[at]);
+      }
     }
     take_drops_before(INT64_MAX);
     check_unfinished();
@@ -119,86 +162,74 @@ class Journeys {
     return is_sampled(packet) ? INT64_MAX : record_.summary.trace_to_ps;
   }
 
-  void take_event() {
-    const uint64_t link_id = row_.integer(3);
-    row_.expect(link_id < links_.size(), "there is no such link");
-    const LinkRow& link = record_.links[link_id];
-    const std::optional<uint64_t> id = record_.packet_id(row_.integer(4), row_.integer(5));
-    row_.expect(id.has_value(), "this packet was never sent");
-    const uint64_t packet = *id;
-    has_unsampled_ |= !is_sampled(packet);
-    const std::string_view event = row_.text(1);
-    const bool leaves = event == "send" || event == "forward";
-    const uint32_t node = leaves ? link.from : link.to;
-    row_.expect(row_.text(2) == record_.node_names[node], "the link does not touch this node");
-    if (record_.is_host(node)) {
-      row_.expect(event == "send" || event == "receive", "a host can only send and receive");
-    } else {
-      row_.expect(event == "forward" || event == "arrive", "a switch has only arrivals, which it forwards");
-    }
-    if (leaves) {
-      transmit(packet, link_id);
-    } else {
-      arrive(packet, link_id);
-    }
+  void take(const Event& event) {
+    trace_.expect(event, event.time_ps >= now_ps_, "time goes backwards");
+    now_ps_ = event.time_ps;
+    take_drops_before(now_ps_);
+    has_unsampled_ |= !is_sampled(event.packet);
+    event.leaves ? transmit(event) : arrive(event);
   }
 
-  void transmit(uint64_t packet, uint32_t link_id) {
+  void transmit(const Event& event) {
+    const uint64_t packet = event.packet;
+    const uint32_t link_id = event.link;
     const LinkRow& link = record_.links[link_id];
     const auto [entry, is_new] = live_.try_emplace(packet);
     Whereabouts& last = entry->second;
     if (record_.is_host(link.from)) {
-      row_.expect(is_new && packet >> 32 == link.from, "the packet is sent twice, or by another host");
-      row_.expect(record_.rules.follows(std::exchange(seqs_[link_id], row_.integer(5)), row_.integer(5)),
-                  "the host has sent a later packet already");
+      trace_.expect(event, is_new && packet >> 32 == link.from,
+                    "the packet is sent twice, or by another host");
+      trace_.expect(event, record_.rules.follows(std::exchange(seqs_[link_id], event.seq), event.seq),
+                    "the host has sent a later packet already");
       sampled_ += is_sampled(packet) ? 1 : 0;
     } else if (is_new) {
-      row_.expect(may_appear(packet) || packet >> 32 == link.from, "the packet never arrived here");
+      trace_.expect(event, may_appear(packet) || packet >> 32 == link.from, "the packet never arrived here");
     } else {
-      row_.expect(last.arrived && record_.links[last.link].to == link.from,
-                  "the packet has not arrived here");
-      row_.expect(now_ps_ >= last.arrival_ps + link.delay_ps, "the packet leaves the switch too early");
+      trace_.expect(event, last.arrived && record_.links[last.link].to == link.from,
+                    "the packet has not arrived here");
+      trace_.expect(event, now_ps_ >= last.arrival_ps + link.delay_ps,
+                    "the packet leaves the switch too early");
     }
     packets_ += is_new ? 1 : 0;
-    const int64_t done_ps = row_.integer(9);
-    const int64_t needed_ps = serialization_ps(row_.integer(7), link.rate_bps);
+    const int64_t done_ps = event.done_ps, needed_ps = event.needed_ps;
     const auto fits = [&](int64_t rate_bps) {
-      return done_ps - now_ps_ == serialization_ps(row_.integer(7), rate_bps);
+      return done_ps - now_ps_ == serialization_ps(event.bytes, rate_bps);
     };
-    row_.expect(
-        link.has_faults ? faults_.allows_rate(link_id, now_ps_, fits) : done_ps - now_ps_ == needed_ps,
+    trace_.expect(
+        event, link.has_faults ? faults_.allows_rate(link_id, now_ps_, fits) : done_ps - now_ps_ == needed_ps,
         "sending takes {} ps, not {} ps", needed_ps, done_ps - now_ps_);
     LinkHistory& history = links_[link_id];
-    row_.expect(now_ps_ >= history.busy_until_ps, "the link is still sending another packet");
+    trace_.expect(event, now_ps_ >= history.busy_until_ps, "the link is still sending another packet");
     history.busy_until_ps = done_ps;
-    last = {.link = link_id, .arrival_ps = done_ps + link.latency_ps, .seq = row_.integer(5)};
+    last = {.link = link_id, .arrival_ps = done_ps + link.latency_ps, .seq = event.seq};
     count(history.sent, packet, last.arrival_ps);
   }
 
-  void arrive(uint64_t packet, uint32_t link_id) {
-    const auto [entry, is_new] = live_.try_emplace(
-        packet, Whereabouts{.link = link_id, .arrival_ps = now_ps_, .seq = row_.integer(5)});
+  void arrive(const Event& event) {
+    const uint64_t packet = event.packet;
+    const uint32_t link_id = event.link;
+    const auto [entry, is_new] =
+        live_.try_emplace(packet, Whereabouts{.link = link_id, .arrival_ps = now_ps_, .seq = event.seq});
     Whereabouts& last = entry->second;
-    row_.expect(!is_new || may_appear(packet), "the packet was never sent on this link");
-    row_.expect(!last.arrived && last.link == link_id && last.seq == row_.integer(5),
-                "the packet is not on this link");
-    row_.expect(now_ps_ == last.arrival_ps, "the packet arrives {} ps {}",
-                std::abs(now_ps_ - last.arrival_ps), now_ps_ < last.arrival_ps ? "early" : "late");
+    trace_.expect(event, !is_new || may_appear(packet), "the packet was never sent on this link");
+    trace_.expect(event, !last.arrived && last.link == link_id && last.seq == event.seq,
+                  "the packet is not on this link");
+    trace_.expect(event, now_ps_ == last.arrival_ps, "the packet arrives {} ps {}",
+                  std::abs(now_ps_ - last.arrival_ps), now_ps_ < last.arrival_ps ? "early" : "late");
     last.arrived = true;
     count(links_[link_id].received, packet, now_ps_);
     packets_ += is_new ? 1 : 0;
     ++hops_;
     const LinkRow& link = record_.links[link_id];
     if (!record_.is_host(link.to)) {
-      if (row_.integer(6) == link.to) live_.erase(entry);  // a message for this switch
+      if (event.destination == link.to) live_.erase(entry);  // a message for this switch
       return;
     }
-    row_.expect(row_.integer(6) == link.to, "the packet reaches the wrong host");
+    trace_.expect(event, event.destination == link.to, "the packet reaches the wrong host");
     // A packet that the last link lost is not handed over, and shares its ordinal with the next.
-    const int64_t ordinal = row_.integer(10);
-    row_.expect(ordinal + (link.has_faults ? 1 : 0) > ordinals_[link_id],
-                "the host saw this packet before an earlier one");
-    ordinals_[link_id] = ordinal;
+    trace_.expect(event, event.ordinal + (link.has_faults ? 1 : 0) > ordinals_[link_id],
+                  "the host saw this packet before an earlier one");
+    ordinals_[link_id] = event.ordinal;
     live_.erase(entry);
   }
 
@@ -264,7 +295,7 @@ class Journeys {
   }
 
   const Record& record_;
-  TableReader row_;
+  FrameTable<Event> trace_;
   DropLog& drops_;
   const Faults faults_;
   std::unordered_map<uint64_t, Whereabouts> live_;  // by packet
