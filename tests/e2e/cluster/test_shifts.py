@@ -2,6 +2,7 @@
 import contextlib
 import csv
 import random
+import re
 import signal
 import subprocess
 import threading
@@ -92,29 +93,72 @@ def robbed(*pids):
         robber.join()
 
 
-def test_a_robbed_machine_sits_out_and_is_taken_back_with_no_restore(lab):
-    """Two pods need two of the three, each of which has a name of its own."""
+def skip_without_own_names():
     if subprocess.run([*OWN_NAME, "a", "true"], capture_output=True).returncode != 0:
         pytest.skip("this kernel gives a process no name of its own")
+
+
+def start_with_a_bench(lab, workers):
+    """Two pods need two of the machines, each of which has a name of its own."""
+    skip_without_own_names()
     settings = flow_experiment("100s", stop="100s", sync="causal", topology=fat_tree(2, 2, 4))
     machines = Machines(lab)
-    for name in range(3):
+    for name in range(workers):
         machines.add(name, prefix=[*OWN_NAME, f"machine{name}"])
-    output = machines.start(settings, 3)
-    pids = await_progress(output, 1)
+    output = machines.start(settings, workers)
+    return output, await_progress(output, 1)
 
-    def team():
-        rows = [row for row in csv.DictReader((output.path / "partitions.csv").read_text().splitlines())
-                if row["busy"]]
-        whole = [row for row in rows if int(row["epoch"]) == max(int(rows[-1]["epoch"]) - 1, 0)]
-        return {int(row["partition"]) for row in whole if row["windows"] != "0"}
 
-    first = min(while_alive(output, team))
-    with robbed(pids[first]):
-        while_alive(output, lambda: len(team()) == 2 and first not in team())
-    with robbed(pids[min(team())]):
-        while_alive(output, lambda: first in team())
+def team(output):
+    rows = [row for row in csv.DictReader((output.path / "partitions.csv").read_text().splitlines())
+            if row["busy"]]
+    whole = [row for row in rows if int(row["epoch"]) == max(int(rows[-1]["epoch"]) - 1, 0)]
+    return {int(row["partition"]) for row in whole if row["windows"] != "0"}
+
+
+def stop_and_verify(output):
     output.process.terminate()
     output.process.wait()
-    assert "2 of the 3 workers start" in events(output) and "restoring" not in events(output)
     slowlight("verify", output.path)
+
+
+def test_a_robbed_machine_sits_out_and_is_taken_back_with_no_restore(lab):
+    output, pids = start_with_a_bench(lab, 3)
+    first = min(while_alive(output, lambda: team(output)))
+    with robbed(pids[first]):
+        while_alive(output, lambda: len(team(output)) == 2 and first not in team(output))
+    with robbed(pids[min(team(output))]):
+        while_alive(output, lambda: first in team(output))
+    stop_and_verify(output)
+    assert "2 of the 3 workers start" in events(output) and "restoring" not in events(output)
+
+
+def test_a_machine_that_sits_out_and_has_a_slow_disk_is_left_out(lab):
+    output, pids = start_with_a_bench(lab, 3)
+    idle = max({0, 1, 2} - while_alive(output, lambda: team(output)))
+    with subprocess.Popen(["strace", "-fqq", "-o", "/dev/null", "-p", str(pids[idle]), "-e", "trace=fsync",
+                           "-e", "inject=fsync:delay_enter=200ms"]) as slowing:
+        try:
+            while_alive(output, lambda: " is slow, so " in events(output))
+        finally:
+            slowing.terminate()
+    assert f"pid {pids[idle]}) is slow, so the others go on without it" in events(output)
+    while_alive(output, lambda: pids[idle] not in await_progress(output, 1))
+    stop_and_verify(output)
+    assert output.summary["partitions"] == 2
+
+
+def test_all_take_part_if_the_first_team_lacks_memory(lab):
+    """Each of four machines has just too little address space for one of the two pods."""
+    skip_without_own_names()
+    settings = flow_experiment("50us", sync="causal", topology=fat_tree(2, 2, 32))
+    refused = lab.start(settings, "--local", 2, "--threads", 1, prefix=["prlimit", "--as=4000000000"])
+    assert refused.process.wait() == 2
+    [log] = lab.path.glob("process*.log")
+    needed_mb = int(re.findall(r"64 hosts on this worker need (\d+) MB of address space", log.read_text())[0])
+    machines = Machines(lab)
+    for name in range(4):
+        machines.add(name, prefix=[*OWN_NAME, f"machine{name}", "prlimit", f"--as={needed_mb - 1}000000"])
+    output = machines.start(settings, 4)
+    assert_whole(output, results(lab.run(settings)))
+    assert "2 of the 4 workers start" in events(output) and "so all now take part" in events(output)
