@@ -9,7 +9,6 @@
 #include "base/system.hpp"
 #include "cluster/monitor/machine_facts.hpp"
 #include "cluster/net/event_loop.hpp"
-#include "cluster/run/folder_mark.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/local_disk.hpp"
 #include "cluster/store/stored.hpp"
@@ -219,10 +218,7 @@ RunStatus ask_status(const Path& output) {
   const bool has_standby =
       holder == LocalDisk::Holder::kStandby;  // so roster and summary are an earlier holder's
   RunStatus status;
-  // A folder that is being rebuilt gets the run's record last. Until then it does not know what is committed,
-  // and has an earlier coordinator's roster. Only a launch writes one before the record.
-  const bool is_rebuilt = has_coordinator && !ledger.status_of(kRunFile) && !folder.status_of(kStartingFile);
-  const auto roster = has_standby || is_rebuilt ? std::nullopt : survey(folder, status.partitions);
+  const auto roster = has_standby ? std::nullopt : survey(folder, status.partitions);
   read_summary(output, status);
   catch_up(ledger, status);
   const bool has_ended = status.state == "complete" || (status.state == "aborted" && !has_standby);

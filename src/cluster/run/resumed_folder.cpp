@@ -66,6 +66,8 @@ bool ResumedFolder::lock() {
   folder_.lock_to_resume();
   const auto run = load_run(folder_.ledger());
   if (run) require_named(run->id);
+  // `status` is to say `starting` until the folder knows again what is committed, which its summary does not.
+  if (!run) folder_.remove_roster();
   return run.has_value();
 }
 
