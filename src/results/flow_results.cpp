@@ -92,13 +92,19 @@ double FlowResults::share_done(VirtualTime now) const {
   return std::clamp((static_cast<double>(delivered) - cooled * cool_down_bytes_) / bytes_, 0.0, 1.0);
 }
 
-// Each update reads all flows so far. So a large table waits until there are a good share more.
+// Each update reads all flows so far. So a large table waits until there are a good share more, and one that
+// takes seconds is made beside the next epochs, which the workers would soon wait for.
 void FlowResults::update_partial_table() {
-  constexpr uint64_t kFewFlows = 100'000;
-  if (retired_ <= tabled_ + (tabled_ < kFewFlows ? 0 : tabled_ / 4)) return;
-  tabled_ = retired_;
-  summary_.slowdown = slowdowns_.rows();
-  summary_.partial_to = retired_to_;
+  constexpr uint64_t kFewFlows = 100'000, kManyFlows = 10'000'000;
+  if (!tabling_.valid() && retired_ > tabled_ + (tabled_ < kFewFlows ? 0 : tabled_ / 4)) {
+    tabled_ = retired_;
+    tabled_to_ = retired_to_;
+    const auto beside = tabled_ < kManyFlows ? std::launch::deferred : std::launch::async;
+    tabling_ = std::async(beside | std::launch::deferred, slowdowns_.rows_later());
+  }
+  if (!tabling_.valid() || tabling_.wait_for(0s) == std::future_status::timeout) return;
+  summary_.slowdown = tabling_.get();
+  summary_.partial_to = tabled_to_;
 }
 
 void FlowResults::finish(VirtualTime end) {
@@ -124,9 +130,13 @@ void FlowResults::finish(VirtualTime end) {
     warning_ = fmt::format("Every program had exited by {} ns, and left flows unfinished.", to_ns(end));
   if (!warning_ && summary_.finished == 0 && summary_.total != 0)
     warning_ = fmt::format("No flow was reported before the run ended, at {} ns.", to_ns(end));
-  summary_.slowdown = slowdowns_.rows();
+  tabling_ = {};
+  side_by_side(2, [&](size_t task) {
+    if (task == 0) summary_.slowdown = slowdowns_.rows();
+    if (task == 1)
+      summary_.jobs = waits_->finish(has_listed_ ? ideal_times_->trace_ends() : std::span<const IdealEnd>());
+  });
   summary_.partial_to.reset();
-  summary_.jobs = waits_->finish(has_listed_ ? ideal_times_->trace_ends() : std::span<const IdealEnd>());
   if (!warning_) warning_ = waits_->warning();
   if (rounds_) summary_.incasts = rounds_->incasts();
   summary_.has_paths = rounds_.has_value();

@@ -99,6 +99,8 @@ class FlowResults : public Output {
   VirtualTime cool_down_to_;    // the last such flow's start
   VirtualTime retired_to_;      // the last one's start
   uint64_t tabled_ = 0;         // as many were retired when the partial table was made
+  VirtualTime tabled_to_;
+  std::future<std::vector<SlowdownRow>> tabling_;  // until that is in the summary
   std::atomic<uint64_t>* rows_left_ = nullptr;
   std::unique_ptr<IdealTimes> ideal_times_;
   std::optional<FlowFeed> feed_;  // from the oldest flow that is not written on, until finish()

@@ -43,6 +43,26 @@ SlowdownRow row_of(const std::string& kind, const char* sizes, std::span<double>
   return row;
 }
 
+struct ClassSlowdowns {
+  std::string kind;
+  std::array<uint64_t, kBins.size()> flows{}, outlived{};
+  std::vector<double> all;  // bin after bin
+};
+
+void add_rows(ClassSlowdowns& own, std::vector<SlowdownRow>& rows) {
+  std::span<double> rest = own.all;
+  for (size_t bin = 0; bin < kBins.size(); rest = rest.subspan(own.flows[bin++])) {
+    if (own.flows[bin] != 0)
+      rows.push_back(row_of(own.kind, kBins[bin].name, rest.first(own.flows[bin]), own.outlived[bin]));
+  }
+  if (own.all.size() != rows.back().flows)
+    return rows.push_back(
+        row_of(own.kind, "all", own.all, std::reduce(own.outlived.begin(), own.outlived.end())));
+  rows.push_back(rows.back());
+  rows.back().sizes = "all";
+  rows.back().mean = mean_of(own.all);  // its last bits follow the new order
+}
+
 }  // namespace
 
 size_t index_of_percentile(size_t count, double percent) {
@@ -75,36 +95,29 @@ void Slowdowns::add(size_t kind, uint64_t bytes, double slowdown, bool outlived)
   outlived_[kind * kBins.size() + bin] += outlived ? 1 : 0;
 }
 
-std::vector<SlowdownRow> Slowdowns::rows() {
+std::function<std::vector<SlowdownRow>()> Slowdowns::rows_later() {
   groups_.seal();
-  std::vector<SlowdownRow> rows;
+  const auto classes = std::make_shared<std::vector<ClassSlowdowns>>();
   for (size_t kind = 0; kind < classes_.size(); ++kind) {
-    std::vector<double> all;
-    size_t total = 0;
-    for (size_t bin = 0; bin < kBins.size(); ++bin) total += groups_.size(kind * kBins.size() + bin);
-    all.reserve(total);
-    uint64_t outlived = 0;
+    ClassSlowdowns own{classes_[kind]};
     for (size_t bin = 0; bin < kBins.size(); ++bin) {
-      const size_t group = kind * kBins.size() + bin;
-      const size_t count = groups_.size(group);
-      if (count == 0) continue;
-      for (size_t i = 0; i < count; ++i) {
-        all.push_back(groups_.at(group, i));
+      own.flows[bin] = groups_.size(kind * kBins.size() + bin);
+      own.outlived[bin] = outlived_[kind * kBins.size() + bin];
+    }
+    own.all.reserve(std::reduce(own.flows.begin(), own.flows.end()));
+    for (size_t bin = 0; bin < kBins.size(); ++bin) {
+      for (size_t i = 0; i < own.flows[bin]; ++i) {
+        own.all.push_back(groups_.at(kind * kBins.size() + bin, i));
         if (i % kMappedFlowsMax == kMappedFlowsMax - 1) groups_.release();
       }
-      rows.push_back(row_of(classes_[kind], kBins[bin].name, std::span(all).last(count), outlived_[group]));
-      outlived += outlived_[group];
     }
-    if (all.empty()) continue;
-    if (all.size() != rows.back().flows) {
-      rows.push_back(row_of(classes_[kind], "all", all, outlived));
-      continue;
-    }
-    rows.push_back(rows.back());
-    rows.back().sizes = "all";
-    rows.back().mean = mean_of(all);  // its last bits follow the new order
+    if (!own.all.empty()) classes->push_back(std::move(own));
   }
-  return rows;
+  return [classes] {
+    std::vector<SlowdownRow> rows;
+    for (ClassSlowdowns& own : std::exchange(*classes, {})) add_rows(own, rows);
+    return rows;
+  };
 }
 
 nlohmann::ordered_json slowdown_json(std::span<const SlowdownRow> rows) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <span>
@@ -41,9 +42,11 @@ class Slowdowns {
   // `kind` is a place in `classes`.
   void add(size_t kind, uint64_t bytes, double slowdown, bool outlived);
 
-  // Once, after the last add(). For each class that has flows: a row for each decade of size that has some,
-  // and then one for all sizes.
-  std::vector<SlowdownRow> rows();
+  // For each class that has flows: a row for each decade of size that has some, and then one for all sizes.
+  std::vector<SlowdownRow> rows() { return rows_later()(); }
+
+  // Works out those of the flows so far, once, on any thread. It holds a copy of their slowdowns.
+  std::function<std::vector<SlowdownRow>()> rows_later();
 
  private:
   std::vector<std::string> classes_;

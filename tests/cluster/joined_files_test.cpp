@@ -150,5 +150,29 @@ TEST(Epochs, give_back_what_they_have_packed) {
   EXPECT_EQ(before.size(), 700);
 }
 
+TEST(Epochs, outline_names_every_incarnation_and_checkpoint) {
+  Random random(1);
+  Epochs epochs;
+  for (EpochNumber epoch = 0; epoch < 700; ++epoch) {
+    const Incarnation incarnation{epoch / 90};
+    epochs.push_back({.epoch = epoch, .incarnation = incarnation});
+    if (random.below(40) == 0) epochs.back().checkpoints.push_back({{epoch + 1, incarnation}});
+  }
+  epochs.replace({.epoch = 5, .incarnation = {99}, .checkpoints = {{{3, {99}}}, {{6, {99}}}}});
+  EpochNumber next = 0;
+  for (const Epochs::Outline& some : epochs.outline()) {
+    EXPECT_EQ(some.first, next);
+    for (; next < some.end; ++next) {
+      const Manifest manifest = epochs[next];
+      std::vector<CheckpointId> named;
+      for (const Checkpoint& checkpoint : manifest.checkpoints) named.push_back(checkpoint.id);
+      EXPECT_EQ(manifest.incarnation, some.incarnation);
+      EXPECT_EQ(named, next + 1 == some.end ? some.checkpoints : std::vector<CheckpointId>());
+    }
+  }
+  EXPECT_EQ(next, 700);
+  EXPECT_LT(epochs.outline().size(), 50);
+}
+
 }  // namespace
 }  // namespace slowlight::joined_files_test

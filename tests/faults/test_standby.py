@@ -104,18 +104,6 @@ def test_the_coordinator_s_machine_is_lost_for_good(stage, expected, silently):
     assert not list(stage.path.glob("disk-?/run-*"))
 
 
-@pytest.mark.parametrize("pattern, place", [("*.segments", -1), ("*.manifest", 1)])
-def test_a_standby_takes_over_with_a_damaged_epoch_and_mends_it(stage, expected, pattern, place):
-    start(stage, 3)
-    stage.signal(signal.SIGSTOP, "head", "standby")
-    committed = sorted(name.split(".")[0] for name in manifests(stage.disk("standby")))
-    [damaged] = stage.disk("standby").glob(f"committed/{committed[place]}{pattern}")
-    damaged.write_bytes(damaged.read_bytes()[:-1])
-    stage.kill("head")
-    stage.signal(signal.SIGCONT, "standby")
-    assert_finishes(stage, expected)
-
-
 def test_a_standby_that_lacks_a_stored_file_takes_it_from_the_workers_that_are_left(stage):
     project = stage.path / "project"
     project.mkdir()

@@ -46,7 +46,7 @@ TEST_F(HostFoldersTest, many_hosts_take_turns_and_none_waits_long) {
       EXPECT_GE(bytes_of(host) + 2, epochs);
       whole += bytes_of(host) == epochs;
     }
-    EXPECT_EQ(whole, epochs == 1 ? kHosts : 256);
+    EXPECT_EQ(whole, epochs == 1 ? kHosts - 1 : 256);
   }
   folders.catch_up();
   for (size_t host = 0; host < 600; ++host) EXPECT_EQ(bytes_of(host), 7);

@@ -318,7 +318,6 @@ void Committer::commit(const std::shared_ptr<Epoch>& epoch) {
     commit_epoch(ledger_, epoch->manifest, epoch->segments);
     pins_.clear();
     store_spare(ledger_, run, epoch->manifest);
-    if (epoch->manifest.ending) require_whole(ledger_);  // before the workers' copies go
   };
   in_queue(JobQueue::kCommit, store, [this, epoch] {
     jobs_.pop_front();
@@ -326,6 +325,10 @@ void Committer::commit(const std::shared_ptr<Epoch>& epoch) {
     listener_.on_durable(epoch->manifest);
     publish(epoch);
   });
+  // Before the workers' copies go, and beside the last results.
+  if (manifest.ending)
+    in_queue(
+        JobQueue::kCommit, [this] { require_whole(ledger_); }, [] {});
   settle(false);
 }
 
