@@ -6,12 +6,10 @@
 
 #include "base/model.hpp"
 #include "base/seconds.hpp"
-#include "base/side_by_side.hpp"
 #include "cluster/store/stored.hpp"
 #include "cluster/store/stored_blob.hpp"
 #include "earlier/segments.hpp"
 #include "results/measurements.hpp"
-#include "results/segment.hpp"
 
 namespace slowlight {
 namespace {
@@ -35,6 +33,11 @@ std::vector<std::pair<uint32_t, std::string>> numbered(std::span<const std::stri
   }
   std::ranges::sort(files);
   return files;
+}
+
+uint32_t last_incarnation_among(std::span<const std::string> names) {
+  const auto used = numbered(names, ".incarnation");
+  return used.empty() ? 0 : used.back().first;
 }
 
 struct Candidate {
@@ -139,8 +142,7 @@ History read_history(ReadableDisk& ledger, RunRecord run, bool reads_segments) {
     history.epochs.push_back(std::move(next->manifest));
     if (!strays.empty()) strays.erase(history.head());
   }
-  if (const auto used = numbered(names, ".incarnation"); !used.empty())
-    history.incarnations = std::max(history.incarnations, used.rbegin()->first);
+  history.incarnations = std::max(history.incarnations, last_incarnation_among(names));
   return history;
 }
 
@@ -168,11 +170,14 @@ std::vector<Manifest> load_manifests_set_aside(ReadableDisk& ledger) {
   return manifests;
 }
 
-std::string manifest_file(EpochNumber epoch) { return fmt::format("{:06}.manifest", epoch); }
-
-std::string segments_file(const Manifest& manifest) {
-  return name_of(manifest.epoch, manifest.incarnation) + ".segments";
+bool has_branch_set_aside(ReadableDisk& ledger, size_t epochs) {
+  const std::vector<Manifest> aside = load_manifests_set_aside(ledger);
+  return std::ranges::any_of(aside, [&](const Manifest& each) {
+    return each.epoch >= epochs || std::ranges::count(aside, each.previous, &Manifest::identity) > 0;
+  });
 }
+
+std::string manifest_file(EpochNumber epoch) { return fmt::format("{:06}.manifest", epoch); }
 
 std::optional<VirtualTime> start_of(ReadableDisk& ledger, const Manifest& manifest) try {
   if (manifest.seams) return manifest.seams->start.time;
@@ -180,36 +185,6 @@ std::optional<VirtualTime> start_of(ReadableDisk& ledger, const Manifest& manife
   return segments ? std::optional(earlier::unpack_any_segment(segments->front()).start) : std::nullopt;
 } catch (const Error&) {
   return std::nullopt;
-}
-
-std::optional<std::vector<Bytes>> load_segments(ReadableDisk& ledger, const Manifest& manifest) {
-  if (manifest.is_stand_in()) return std::nullopt;
-  const Bytes file = ledger.read_or_none(segments_file(manifest));
-  ByteView rest = file;
-  std::vector<Bytes> segments;
-  for (const SegmentRef& reference : manifest.segments) {
-    if (!matches(reference, segments.emplace_back(rest.substr(0, reference.bytes)))) return std::nullopt;
-    rest.remove_prefix(reference.bytes);
-  }
-  if (!rest.empty()) return std::nullopt;
-  return segments;
-}
-
-std::map<PartitionId, Bytes> load_some_segments(ReadableDisk& ledger, const Manifest& manifest,
-                                                const std::set<PartitionId>& parts) {
-  std::map<PartitionId, Bytes> segments;
-  uint64_t offset = 0;
-  for (PartitionId part = 0; part < manifest.segments.size();
-       offset += manifest.segments[part].bytes, ++part) {
-    if (!parts.contains(part)) continue;
-    Bytes segment = ledger.read_or_none(segments_file(manifest), offset, manifest.segments[part].bytes);
-    if (matches(manifest.segments[part], segment)) segments[part] = std::move(segment);
-  }
-  return segments;
-}
-
-bool matches(const SegmentRef& reference, ByteView segment) {
-  return segment.size() == reference.bytes && checksum(segment) == reference.checksum;
 }
 
 bool carries_private_file(const Pin& pin) {
@@ -228,13 +203,6 @@ std::optional<RunRecord> load_run(ReadableDisk& ledger) { return load_record<Run
 
 void store_incarnation(Disk& ledger, uint32_t number) {
   store_file(ledger, fmt::format("{}.incarnation", number), "");
-}
-
-void store_segments(Disk& ledger, const Manifest& manifest, std::span<const Bytes> segments) {
-  NewFile file(ledger, segments_file(manifest));
-  if (std::ranges::any_of(segments, is_private_segment)) file.close_to_others();
-  for (const Bytes& segment : segments) file.append(segment);
-  file.finish();
 }
 
 void commit_manifest(Disk& ledger, const Manifest& manifest) {
@@ -281,6 +249,17 @@ History survey_history(ReadableDisk& ledger, RunRecord run) {
 std::optional<History> survey_history(ReadableDisk& ledger) {
   auto run = load_run(ledger);
   return run ? std::optional(survey_history(ledger, std::move(*run))) : std::nullopt;
+}
+
+std::optional<History> recall_history(ReadableDisk& ledger, RunRecord run, Epochs noted) {
+  if (noted.empty() || noted[0].previous != run.id) return std::nullopt;
+  const Manifest& last = noted.back();
+  const std::vector<std::string> names = ledger.list_others("");
+  if (load_manifest(ledger, last.epoch).value_or(last).identity() != last.identity() ||
+      load_manifest(ledger, last.epoch + 1) || !numbered(names, kReplacedSuffix).empty())
+    return std::nullopt;
+  const uint32_t incarnations = std::max(last.incarnation.number, last_incarnation_among(names));
+  return History{std::move(run), std::move(noted), incarnations};
 }
 
 void require_whole(ReadableDisk& ledger) {
@@ -355,28 +334,6 @@ void remove_strays(Disk& ledger, const History& history) {
   }
   // Also makes the newest manifest durable, if its writer was killed just after the rename.
   ledger.sync("");
-}
-
-Segment load_epoch(ReadableDisk& ledger, const Manifest& manifest) {
-  const auto segments = load_segments(ledger, manifest);
-  if (!segments) {
-    throw Error("{}/{} is damaged. `slowlight resume` runs that epoch again.", kLedgerFolder,
-                segments_file(manifest));
-  }
-  return merge_packed(*segments);
-}
-
-Segment merge_packed(std::span<const Bytes> segments) {
-  constexpr size_t kBytesPerThread = 256 << 10;
-  size_t bytes = 0;
-  for (const Bytes& segment : segments) bytes += segment.size();
-  std::vector<Segment> parts(segments.size());
-  side_by_side(
-      parts.size(), [&](size_t part) { parts[part] = earlier::unpack_any_segment(segments[part]); },
-      std::min(bytes / kBytesPerThread, busy_threads()));
-  Segment epoch = merge_segments(std::move(parts));
-  earlier::restate_stalls(epoch);
-  return epoch;
 }
 
 }  // namespace slowlight
