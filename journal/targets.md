@@ -234,7 +234,7 @@ The kept folders of all five releases open, and so do twelve fresh ones of abcc1
 Not tried at all: the rule for trading cores against the old one on separate machines; pauses beside traces or Homa; BPF on separate machines.
 
 The changed fault tests had a second reader. The simulated power cut at a takeover had struck nothing, and now does. The new test of damaged heirs does not demand that commits beyond the damage survive.
-Three tests watched clocks for 2.7 s after a worker was lost, though it may be given up after 2.6. They now excuse a new incarnation that begins after 2 s, and nothing else.
+Three tests watched clocks for 2.7 s after a worker was lost, though it may be given up after 2.6. They now excuse a new incarnation if neither its clocks nor `status` show it within 2 s.
 The test of joined epochs runs at a slower pace, and that of a first team's memory on fewer hosts. `test_a_summary_that_cannot_be_read_fails_the_sweep` now takes its message from any line, and not only the last.
 **One failure is unexplained.** Under heavy load, the robbed worker of `test_many_separate_machines_are_levelled_and_give_the_undisturbed_results` once died with no message, and the run recovered. Thirteen further runs did not show it.
 

@@ -197,7 +197,10 @@ def without_the_sequel(timeline, outage):
         return timeline.clocks, timeline.statuses
     known = {each["incarnation"] for each in timeline.clocks if each["wall"] <= outage["from"]}
     sequel = [each for each in timeline.clocks if each["incarnation"] not in known]
-    given_up = min((each["wall"] for each in sequel), default=0)
+    earlier = max((each["recoveries"] for each in timeline.statuses if each["answered"] <= outage["from"]),
+                  default=0)
+    recovering = [each["answered"] for each in timeline.statuses if each["recoveries"] > earlier]
+    given_up = min([each["wall"] for each in sequel] + recovering, default=0)
     if given_up < outage["may_be_given_up"]:
         return timeline.clocks, timeline.statuses
     return ([each for each in timeline.clocks if each["incarnation"] in known],
