@@ -255,7 +255,7 @@ The test of joined epochs runs at a slower pace, and that of a first team's memo
 - **Hidden inputs on another machine.** After `resume`, a miss in a neighbouring folder aborts the run even if that folder only gained another file. git stops its upward search at the working folder, as it did. A killed writer can leave `identity.json.N.tmp`.
 - **Many machines.** Working ahead does not cover PFC, planes or over 64 workers. Head starts end at the first reroute, and placement does not count on them. One sitting's exchange of 80 ms with 65,536 hosts is unexplained. A census's bytes still grow with the workers. The cut is fixed for an incarnation.
   Losing a worker that sits out costs a whole recovery. One run of 16 workers with a robbed one committed nothing in 20 s, unexplained.
-- **Shifts.** With fresh RDMA payloads one grew from 0.14 to 1.06 s as a run went on. `events.log` announces a shift that may then be given up.
+- **Shifts.** `--workers auto` could not go from a team of two to one machine while a third sat out. That is mended in one line, but no test forces that state. With fresh RDMA payloads one grew from 0.14 to 1.06 s as a run went on. `events.log` announces a shift that may then be given up.
 - **Waves.** A `resume` that is killed before it restores is not counted in `recoveries`. A further loss keeps the fetched checkpoint, but not the restored hosts or the connections. The least wait for a silent worker grows with `--failure-timeout`. Four and five copies were not timed.
 - **Sweeps.** Damage in place to a shared input hits all runs. `verify` and `pack` name it, but starting the sweep again does not.
 - **DPDK and verbs.** The port has no timestamps or `rte_flow`, and only DPDK 22.11 was tried. TAS and its application, spinning on counted cores, cost about 1,400 core-seconds for a host's second.

@@ -191,7 +191,8 @@ bool MovePlanner::plan_size(const Epoch& epoch, double move_s) {
   };
   const auto choice = sizer_->observe(
       end - start, costs, {machines, settings_.likely_left(end), move_s, stride_on, can_work_ahead_on});
-  if (!choice || (has_bench && kFarFewer * choice->size > team.size())) return false;
+  // No team is as small as one.
+  if (!choice || (has_bench && choice->size > 1 && kFarFewer * choice->size > team.size())) return false;
   log_.notify(fmt::format("going on with {} of the {} machines: {}", choice->size,
                           std::max(machines.size(), all.size()), choice->why));
   settings_.workers = choice->size;
