@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(slowlight VERSION 0.3.0 LANGUAGES C CXX ASM)
+project(slowlight VERSION 0.4.0 LANGUAGES C CXX ASM)
 
 option(SLOWLIGHT_TESTS "Build the tests and benchmarks" OFF)
 

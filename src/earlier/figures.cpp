@@ -45,7 +45,7 @@ class EarlierFigures final : public Figures {
 
 std::unique_ptr<Figures> figures_of(uint32_t model, const StoredEpochs& epochs) {
   require_known(model);
-  return model == kModel ? std::make_unique<Figures>() : std::make_unique<EarlierFigures>(model, epochs);
+  return model >= 14 ? std::make_unique<Figures>() : std::make_unique<EarlierFigures>(model, epochs);
 }
 
 }  // namespace slowlight::earlier

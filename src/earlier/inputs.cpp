@@ -8,7 +8,7 @@
 namespace slowlight::earlier {
 
 void require_known(uint32_t model) {
-  if (std::ranges::count(std::array{1U, 2U, 5U, 7U, 10U, kModel}, model) == 0)
+  if (std::ranges::count(std::array{1U, 2U, 5U, 7U, 10U, 14U, kModel}, model) == 0)
     throw InputError("the run is of model {}, which no release up to this one had. Use its own build.",
                      model);
 }
@@ -36,7 +36,7 @@ Inputs decode_inputs(ByteView stored) {
 
 // Model 1 had no identities. Its runs were given theirs in format 2.
 Bytes encode_settings(Experiment settings, uint32_t model) {
-  if (model == kModel) {
+  if (model >= 14) {
     settings.retired.clear();
     return encode(settings);
   }

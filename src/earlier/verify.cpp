@@ -168,7 +168,7 @@ std::vector<verify::Finding> verify_any_folder(const Path& folder, const verify:
   if (model > kModel) throw InputError("{} was made by a later Slowlight. Use that.", folder.string());
   require_known(model);
   const auto rules =
-      model == kModel ? std::make_unique<verify::Rules>() : std::make_unique<Rules>(summary, model);
+      model >= 14 ? std::make_unique<verify::Rules>() : std::make_unique<Rules>(summary, model);
   if (model > 5) rules->job_sizes = jobs;
   return verify::verify_folder(folder, *rules);
 }

@@ -204,7 +204,8 @@ ExperimentSource::ExperimentSource(const Path& folder, std::shared_ptr<const Sto
 bool ExperimentSource::reads_otherwise(const Path& folder, const History& history) try {
   const auto stored = StoredInputs::of(folder, history);
   // Its players resolved their own waits, from columns that the lists no longer have.
-  if (const auto& traffic = stored->inputs.experiment.traffic; traffic && traffic->has_waits()) return true;
+  const auto& traffic = stored->inputs.experiment.traffic;
+  if (stored->inputs.model < 14 && traffic && traffic->has_waits()) return true;
   if (stored->inputs.model < 7) return false;  // its settings were converted, and so cannot be compared
   if (!stored->has_usable_kernels() && !kernels_of(stored->inputs.experiment.host).empty()) return false;
   const LoadedExperiment today = ExperimentSource(folder, stored).resolved({}, InputFiles::direct());
