@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "contract/telemetry.hpp"
-#include "fabric/draws.hpp"
+#include "fabric/header_flow.hpp"
 #include "fabric/link_ends.hpp"
 #include "fabric/network.hpp"
 #include "fabric/workspace.hpp"
@@ -44,8 +44,11 @@ class HostLink {
     static_assert(kNicBits < 24);
     const uint64_t tuple = uint64_t{destination.number} << 40 | uint64_t{protocol} << 32 |
                            uint32_t{source_port} << 16 | destination_port;
-    if (std::exchange(last_tuples_[is_short], tuple) != tuple)
-      last_flows_[is_short] = draws::flow(nic_, destination, protocol, source_port, destination_port);
+    if (std::exchange(last_tuples_[is_short], tuple) != tuple) {
+      last_flows_[is_short] = protocol == kFlowInPorts
+                                  ? static_cast<uint32_t>(tuple)
+                                  : draws::flow(nic_, destination, protocol, source_port, destination_port);
+    }
     return last_flows_[is_short];
   }
 

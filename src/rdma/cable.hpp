@@ -49,7 +49,7 @@ struct Departure {
   uint32_t body;      // names its bytes among those of its sender; of a brief one, Brief::messages_done
   NicId destination;
   uint16_t bytes;
-  uint16_t source_port;  // both 0 unless it is whole UDP, TCP or SCTP; mixed with IPv6's flow label
+  uint16_t source_port;  // both 0 unless it is whole UDP, TCP or SCTP; see also kFlowInPorts
   uint16_t destination_port;
   uint8_t protocol;
   uint8_t tos;

@@ -5,8 +5,7 @@
 
 #include "base/check.hpp"
 #include "base/prefetch.hpp"
-#include "base/random.hpp"
-#include "contract/ipv6.hpp"
+#include "fabric/header_flow.hpp"
 #include "supervisor/process/raw.hpp"
 #include "supervisor/staged_tails.hpp"
 
@@ -35,11 +34,14 @@ bool has_ports(const contract::IpHeader& header) {
          !header.is_fragment();
 }
 
-// Only ECMP's hash reads the ports from here on, so they carry the label into it.
-[[gnu::noinline]] void add_flow_label(const char* packet, contract::Be16 (&ports)[2]) {
-  const uint64_t lot = mix(contract::flow_label_of(reinterpret_cast<const uint8_t*>(packet)));
-  ports[0] = ports[0] ^ static_cast<uint16_t>(lot);
-  ports[1] = ports[1] ^ static_cast<uint16_t>(lot >> 16);
+// Only the fabric's hash reads the protocol and the ports from here on, and it takes the NIC for the source.
+[[gnu::noinline]] void put_flow_in_ports(const char* packet, Sent& sent) {
+  contract::LinkIpv6Header header{};
+  memcpy(&header, packet, std::min<size_t>(sent.bytes, sizeof header));
+  const uint32_t flow = flow_of_header(header, sent.source_port, sent.destination_port);
+  sent.source_port = flow >> 16;
+  sent.destination_port = flow;
+  sent.protocol = kFlowInPorts;
 }
 
 }  // namespace
@@ -51,9 +53,10 @@ HostPackets::HostPackets(Context& context, HostId id, const Block& block, HostOu
       output_(output),
       id_(id),
       first_seq_(context.experiment.host.first_seq),
-      first_cable_{context.topology.uplink(nic_of(id)).rate} {
+      first_cable_{context.topology.uplink(nic_of(id)).rate, nic_address(nic_of(id))} {
   for (uint32_t index = 1; index < context.topology.host_nics(); ++index)
-    further_cables_.push_back({context.topology.uplink(nic_of(id, index)).rate});
+    further_cables_.push_back(
+        {context.topology.uplink(nic_of(id, index)).rate, nic_address(nic_of(id, index))});
   for (uint32_t index = 0; index < context.topology.host_nics() && !context.rdma; ++index) {
     const RateSpell first = context.faults.rate_spell(context.topology.link_of(nic_of(id, index)), kTimeZero);
     is_slowed_ |= first.rate != cable_of(index).rate || first.until != kNever;
@@ -175,12 +178,12 @@ bool HostPackets::take(const contract::Departure& departure, const Interval& int
   if (has_ports(header) && header.header_bytes() + sizeof ports <= departure.bytes) {
     memcpy(ports, packet + header.header_bytes(), sizeof ports);
   }
-  if (header.is_ipv6() && departure.bytes >= sizeof(contract::Ipv6Header)) [[unlikely]]
-    add_flow_label(packet, ports);
   cable.free = departure.time;
   departures.push_back({start, departure.time, static_cast<uint32_t>(first_seq_ + sent_++), body, destination,
                         departure.bytes, ports[0], ports[1], header.protocol, header.tos, header.ttl,
                         static_cast<uint8_t>(departure.nic)});
+  if (header.source != cable.address || header.protocol == kFlowInPorts) [[unlikely]]
+    put_flow_in_ports(packet, departures.back());
   return true;
 }
 

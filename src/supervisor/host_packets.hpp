@@ -81,10 +81,11 @@ class HostPackets {
  private:
   struct Cable {
     Rate rate;
+    uint32_t address = 0;
     VirtualTime free;        // when its last packet had left
     VirtualTime rate_until;  // with faults
 
-    void serialize(auto& archive) { archive(rate, free, rate_until); }
+    void serialize(auto& archive) { archive(rate, address, free, rate_until); }
   };
 
   Cable& cable_of(uint32_t index) { return index == 0 ? first_cable_ : further_cables_[index - 1]; }
