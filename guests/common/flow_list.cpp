@@ -110,6 +110,13 @@ void FlowList::sort_by_start() {
   rows_ = sorted_;
 }
 
+std::string_view FlowList::class_of(const Flow& flow) const {
+  constexpr int kColumnsBefore = 6;
+  std::string_view rows = rows_.substr(flow.row - rows_.data()), row = take_row(rows);
+  for (int column = 0; column < kColumnsBefore; ++column) take_until(row, ',');
+  return take_until(row, ',');
+}
+
 // Halves the text if the ids rise.
 std::optional<Flow> FlowList::find(uint32_t id) const {
   if (!by_id_.empty()) return by_id_.contains(id) ? Cursor(by_id_.at(id)).next() : std::nullopt;

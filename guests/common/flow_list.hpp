@@ -62,6 +62,7 @@ class FlowList {
   Cursor begin() const { return {rows_, has_waits_}; }
 
   std::optional<Flow> find(uint32_t id) const;
+  std::string_view class_of(const Flow& flow) const;
 
   // Each flow has a place of its own below places(), of which there are a few for each.
   size_t place_of(const Flow& flow) const { return (flow.row - rows_.data()) / kRowBytesMin; }

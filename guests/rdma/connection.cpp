@@ -34,12 +34,11 @@ uint32_t window_for(const Settings& settings, uint32_t message_bytes) {
 
 }  // namespace
 
-Messages::Messages(const Settings& settings, uint32_t bytes, uint32_t priority)
+Messages::Messages(const Settings& settings, uint32_t bytes)
     : are_fresh(settings.fresh_payload),
       bytes(bytes),
       window(window_for(settings, bytes)),
-      untouched(map_zeros(bytes)),
-      untouched_key(priority == 0 ? kLowestKey : (1 << 24) - priority) {}
+      untouched(map_zeros(bytes)) {}
 
 // Beside a window, it has room for a message that waits for its receive, and for an end that none fits.
 std::span<char> Messages::take_ring() {
@@ -49,10 +48,12 @@ std::span<char> Messages::take_ring() {
   return ring;
 }
 
-Connection::Connection(Device& device, Messages& messages, const PairEnds& ends, const PairOptions& options)
+Connection::Connection(Device& device, Messages& messages, const PairEnds& ends, const PairOptions& options,
+                       uint32_t group)
     : device_(device),
       messages_(messages),
       ends_(ends),
+      untouched_key_(Messages::untouched_key(group)),
       pair_(device.connect(ends, options, messages.are_fresh ? kWindowMax : 0)) {}
 
 Connection::~Connection() {
@@ -113,7 +114,7 @@ void Connection::post_write() {
   const Flow& flow = unposted_.front();
   const Message message = next_message(posted_, flow);
   if (is_fresh) fill_payload(payload_key(flow.id, message.index), &ring_[message.offset], message.bytes);
-  ibv_sge piece{message.offset, message.bytes, is_fresh ? ends_.number : messages_.untouched_key};
+  ibv_sge piece{message.offset, message.bytes, is_fresh ? ends_.number : untouched_key_};
   bytes_posted_ += message.bytes;
   const bool tells = is_fresh && bytes_posted_ - last_telling_ >= messages_.window_bytes() / 2;
   if (tells) last_telling_ = bytes_posted_;
@@ -124,7 +125,7 @@ void Connection::post_write() {
       .opcode = is_fresh || message.is_last ? IBV_WR_RDMA_WRITE_WITH_IMM : IBV_WR_RDMA_WRITE,
       .send_flags = (is_signaled(message) ? unsigned{IBV_SEND_SIGNALED} : 0) | (tells ? kTellDeparture : 0),
       .imm_data = htonl(earlier_flow_.value_or(flow.id)),
-      .wr = {.rdma = {message.offset, is_fresh ? ends_.peer_number : messages_.untouched_key}}};
+      .wr = {.rdma = {message.offset, is_fresh ? ends_.peer_number : untouched_key_}}};
   ibv_send_wr* refused = nullptr;
   must_succeed(ibv_post_send(pair_, &write, &refused), "ibv_post_send");
   ++requests_;
@@ -151,8 +152,13 @@ void Connection::replace_receives() {
   messages_.are_fresh ? Device::post_own_receives(pair_, count) : device_.owe_receives(count);
 }
 
-// A connection that fails is a result of the experiment, so its flows just stay unfinished.
+// To run out of retries is a result of the experiment, so those flows just stay unfinished.
 std::optional<Flow> Connection::complete(const ibv_wc& completion, FlowPlayer& player) {
+  if (completion.status == IBV_WC_REM_ACCESS_ERR || completion.status == IBV_WC_REM_INV_REQ_ERR) {
+    die("the player at %s refused a write (%s); give all players the same --message and --payload, and with "
+        "lists of their own the same priority",
+        inet_ntoa({ends_.peer_address}), ibv_wc_status_str(completion.status));
+  }
   if (completion.status != IBV_WC_SUCCESS) {
     if (!std::exchange(has_failed_, true)) {
       fprintf(stderr, "rdma: the connection to %s failed: %s\n", inet_ntoa({ends_.peer_address}),

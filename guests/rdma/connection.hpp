@@ -21,7 +21,9 @@ namespace guest {
 struct Messages {
   static constexpr uint32_t kLowestKey = 2;
 
-  Messages(const Settings& settings, uint32_t bytes, uint32_t priority);
+  Messages(const Settings& settings, uint32_t bytes);
+
+  static uint32_t untouched_key(uint32_t group) { return group == 0 ? kLowestKey : (1 << 24) - group; }
 
   uint64_t window_bytes() const { return uint64_t{window} * bytes; }
   std::span<char> take_ring();
@@ -30,7 +32,6 @@ struct Messages {
   const uint32_t bytes;
   const uint32_t window;  // how many of that size an empty path may hold
   const std::span<char> untouched;
-  const uint32_t untouched_key;  // by priority, since a host may have a player for each
   std::vector<std::span<char>> spare_rings;
 };
 
@@ -39,7 +40,8 @@ inline bool has_own_connection(const Flow& flow) { return !flow.waits || flow.is
 
 class Connection {
  public:
-  Connection(Device& device, Messages& messages, const PairEnds& ends, const PairOptions& options);
+  Connection(Device& device, Messages& messages, const PairEnds& ends, const PairOptions& options,
+             uint32_t group);
   Connection(const Connection&) = delete;
   ~Connection();
 
@@ -103,6 +105,7 @@ class Connection {
   Device& device_;
   Messages& messages_;
   const PairEnds ends_;
+  const uint32_t untouched_key_;  // at both ends
   ibv_qp* const pair_;
   std::span<char> ring_;
   ibv_mr* ring_registration_ = nullptr;

@@ -21,7 +21,9 @@ constexpr int kAccess = IBV_ACCESS_LOCAL_WRITE | IBV_ACCESS_REMOTE_WRITE;
 template <class T>
 T* made_by(T* object, const char* call) {
   if (object == nullptr && errno == EEXIST)
-    die("%s: another player on this host has that number; give each its own --priority", call);
+    die("%s: another player on this host has that number; give each its own `classes`, or with lists of "
+        "their own a priority each",
+        call);
   if (object == nullptr) must(-1, call);
   return object;
 }

@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "connection.hpp"
+#include "groups.hpp"
 
 namespace guest {
 namespace {
@@ -44,7 +45,8 @@ class RdmaPlayer {
         polls_(polls),
         ahead_(kAhead + settings.longest_pause),
         player_(settings),
-        messages_(settings, message_bytes, options.priority) {
+        groups_(settings, options.priority),
+        messages_(settings, message_bytes) {
     for (FlowList::Cursor flows = later_; in_use_.size() < player_.list().own_nic_count();) {
       const Flow flow = flows.next().value();
       if (flow.src == host_) open_device(flow.src_nic);
@@ -85,14 +87,15 @@ class RdmaPlayer {
     return (flow.src_nic * kNicsMax + flow.dst_nic) << kHostBits | flow.dst;
   }
 
-  // The priority tells apart the shared connections of a host's players, among up to 32,768 hosts.
+  uint32_t group_of(const Flow& flow) const { return groups_.of(player_.list(), flow); }
+
+  // The group tells apart the shared connections of a host's players, among up to 32,768 hosts.
   End end_of(const Flow& flow, bool sends) const {
     constexpr uint32_t kSending = 1 << 22;
     const uint32_t peer =
         sends ? kSending | flow.dst_nic << kHostBits | flow.dst : flow.src_nic << kHostBits | flow.src;
-    const uint32_t number = has_own_connection(flow)
-                                ? own_number(flow.id)
-                                : kShared | (peer ^ options_.priority << (kHostBits - 3));
+    const uint32_t number =
+        has_own_connection(flow) ? own_number(flow.id) : kShared | (peer ^ group_of(flow) << (kHostBits - 3));
     return (sends ? flow.src_nic : flow.dst_nic) << 24 | number;
   }
   static uint32_t number_of(End end) { return end % (1 << 24); }
@@ -101,7 +104,6 @@ class RdmaPlayer {
     if (devices_.at(nic)) return;
     Device& device = *(devices_[nic] = std::make_unique<Device>(nic, !polls_));
     in_use_.push_back(&device);
-    device.register_memory(messages_.untouched, messages_.untouched_key);
     epoll_event event{EPOLLIN, {.ptr = &device}};
     if (!polls_) must(epoll_ctl(epoll_, EPOLL_CTL_ADD, device.event_fd(), &event), "epoll_ctl");
   }
@@ -116,7 +118,11 @@ class RdmaPlayer {
             flow.id);
       connections_.erase(end);
     }
-    return connections_.try_emplace(end, *devices_[end >> 24], messages_, ends, options_).first->second;
+    Device& device = *devices_[end >> 24];
+    const uint32_t group = group_of(flow);
+    if (!std::exchange(has_key_[device.nic][group], true))
+      device.register_memory(messages_.untouched, Messages::untouched_key(group));
+    return connections_.try_emplace(end, device, messages_, ends, options_, group).first->second;
   }
 
   void start(const Flow& flow) {
@@ -246,7 +252,9 @@ class RdmaPlayer {
   const Nanos ahead_;
   const int epoll_ = must(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
   FlowPlayer player_;
+  const Groups groups_;
   Messages messages_;
+  bool has_key_[kNicsMax][Groups::kCount] = {};
   std::optional<Flow> foreseen_;  // the first that has no connection yet
   FlowList::Cursor later_ = player_.list().begin();
   std::array<std::unique_ptr<Device>, kNicsMax> devices_;

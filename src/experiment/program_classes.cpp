@@ -172,6 +172,25 @@ class ClassDivision {
   std::vector<std::optional<FirstPlayed>> first_played_;  // by program
 };
 
+// Classes are of one group if the same programs name them, so no host divides a group among its programs.
+// That lets the two ends of a flow find each other without a message, whatever their priorities.
+void tell_groups(Experiment& experiment) {
+  std::map<FlowClass, std::vector<size_t>> namers;
+  for (size_t place = 0; place < experiment.programs.size(); ++place) {
+    for (const FlowClass kind : experiment.programs[place].classes) namers[kind].push_back(place);
+  }
+  if (namers.empty()) return;
+  std::map<std::vector<size_t>, size_t> numbers;
+  std::string groups;
+  for (const auto& [kind, places] : namers) {
+    groups += fmt::format("{},{},", experiment.traffic.value().classes.name_of(kind),
+                          numbers.try_emplace(places, numbers.size() + 1).first->second);
+  }
+  for (ProgramSettings& program : experiment.programs) {
+    if (uses_placeholder(program, "flows")) program.env.try_emplace("SLOWLIGHT_CLASS_GROUPS", groups);
+  }
+}
+
 }  // namespace
 
 void read_program_classes(const Setting& root, Experiment& experiment) {
@@ -193,6 +212,7 @@ void read_program_classes(const Setting& root, Experiment& experiment) {
     is_divided = true;
   }
   if (experiment.traffic) ClassDivision(root, experiment, is_divided).settle();
+  tell_groups(experiment);
 }
 
 bool is_listed_for(const std::vector<ProgramSettings>& programs, const ProgramSettings& program,
