@@ -14,6 +14,7 @@ namespace {
 
 constexpr uint64_t kHostBufferBytesMax = 256 << 20;
 constexpr uint64_t kWindowBytesMax = 1 << 30;  // that TCP can offer
+constexpr Duration kCountedPacketCost = 1500ns, kCountedByteCost{65};
 constexpr uint32_t kUsualPollBackoff = 128;
 constexpr uint32_t kHugePagesMax = 1024;  // they lie in the 3 GiB that hold a host's state
 
@@ -91,8 +92,9 @@ contract::TcpSettings read_tcp_settings(const Layers& section, const Topology& t
 void read_model_settings(const Layers& section, const Topology& topology, const LinkDemand& demand,
                          CostReader costs, HostSettings& settings) {
   contract::NetSettings& net = settings.net;
-  net.packet_cost = costs.read(section["packet_cost"], 0ns, 1500ns, &settings.spreads.packet_cost);
-  net.byte_cost = costs.read(section["byte_cost"], 0ns, Duration{65});
+  net.packet_cost =
+      costs.read(section["packet_cost"], 0ns, kCountedPacketCost, &settings.spreads.packet_cost);
+  net.byte_cost = costs.read(section["byte_cost"], 0ns, kCountedByteCost);
   if (net.byte_cost > 1us)
     section["byte_cost"].fail("is {}, but must be at most 1us.\nCheck its unit.",
                               section["byte_cost"].text());
@@ -233,6 +235,23 @@ void refuse_linuxs_settings(const Setting& layer) {
       "model's own settings in host.tcp.");
 }
 
+// For a layer on all of whose hosts programs drive the NICs. Stored experiments hold the defaults.
+void refuse_sockets_settings(const Setting& layer, const HostSettings& kind) {
+  const auto is_own = [&](Duration cost, Duration if_counted) {
+    return cost != 0ns && !(kind.cpu.is_counted() && cost == if_counted);
+  };
+  const std::pair<const char*, bool> keys[] = {
+      {"packet_cost", is_own(kind.net.packet_cost, kCountedPacketCost) || kind.spreads.packet_cost.varies()},
+      {"byte_cost", is_own(kind.net.byte_cost, kCountedByteCost)},
+      {"nic_queue", kind.nic_owner == contract::NicOwner::kDpdk}};
+  for (const auto& [key, is_unheeded] : keys) {
+    if (const Setting given = layer[key]; given && is_unheeded && (given.is_map() || given.text() != "auto"))
+      given.fail(
+          "is for sockets, but under host.nic_owner a program drives these hosts' NICs.\nRemove it. With "
+          "host.cpu: counted, a driver pays for its own instructions.");
+  }
+}
+
 // The keys that hold for a whole run are those that results, ideal times or the workers rest on.
 void check_override(const Setting& entry) {
   for (const char* key : {"uptime", "tx_delay", "rx_delay", "per_process", "first_seq", "rdma", "nics",
@@ -292,6 +311,8 @@ HostSettings read_host_settings(const Setting& section, const Topology& topology
   HostSettings settings;
   std::vector<HostSettings> others;
   std::vector<bool> has_model(layers.size()), has_linux(layers.size()), has_counted(layers.size());
+  std::vector<bool> has_sockets(layers.size());
+  std::vector<std::pair<size_t, HostSettings>> bypassing;  // by layer
   for (const auto& [numbers, hosts] : group_hosts(layers, topology.hosts())) {
     Layers applying;
     for (const size_t number : numbers) applying.maps.push_back(layers[number]);
@@ -308,6 +329,11 @@ HostSettings read_host_settings(const Setting& section, const Topology& topology
     for (const size_t number : numbers) {
       (kind.kernel ? has_linux : has_model)[number] = true;
       if (kind.cpu.is_counted()) has_counted[number] = true;
+      if (kind.nic_owner != contract::NicOwner::kStack) {
+        bypassing.emplace_back(number, kind);
+      } else {
+        has_sockets[number] = true;
+      }
     }
     if (hosts.front() != 0) kind.hosts = hosts;
     (hosts.front() == 0 ? settings : others.emplace_back()) = std::move(kind);
@@ -319,6 +345,9 @@ HostSettings read_host_settings(const Setting& section, const Topology& topology
       if (const Setting given = layers[number][key]; given && !has_counted[number])
         given.fail("has no effect, since these hosts' computation is free.\nSet host.cpu to counted.");
     }
+  }
+  for (const auto& [number, kind] : bypassing) {
+    if (!has_sockets[number]) refuse_sockets_settings(layers[number], kind);
   }
   section["stack"].or_default("model").choice<int>({"model", "linux"});  // even if every host has an override
   settings.others = std::move(others);

@@ -16,8 +16,9 @@ constexpr size_t kPairsKeptMax = 1 << 20;
 // A host takes an interrupt, a packet in and one out, and about four calls.
 Duration time_to_answer(const Experiment& experiment, HostId host) {
   const HostSettings& settings = experiment.host.of(host);
+  const bool has_sockets = settings.nic_owner == contract::NicOwner::kStack;
   return (settings.kernel ? settings.kernel->interrupt_delay : 0ns) +
-         settings.net.cost_of(2, experiment.topology.mtu) + 4 * settings.call_cost;
+         (has_sockets ? settings.net.cost_of(2, experiment.topology.mtu) : 0ns) + 4 * settings.call_cost;
 }
 
 }  // namespace
