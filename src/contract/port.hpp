@@ -124,7 +124,7 @@ struct ProgramConfig {
   const char* executable;   // absolute
   const char* const* argv;  // both end with a null pointer
   const char* const* envp;
-  uint8_t priority;  // of the sockets that set none
+  uint8_t priority;  // of the packets for which it sets none
   bool plays_flows;
   bool is_bundled;
 };

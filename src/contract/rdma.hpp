@@ -248,7 +248,8 @@ struct PostSend : Record {
   uint32_t pair;
   uint32_t remote_key;               // or a datagram's queue key
   uint32_t immediate;                // as libibverbs has it, in network byte order
-  uint32_t peer_address, peer_pair;  // these two and `tos` are a datagram's
+  uint32_t peer_address, peer_pair;  // these and the next two are a datagram's
+  uint16_t source_port;              // as in PairSettings
   uint8_t tos;
   Verb verb;
   uint8_t flags;  // kInline needs kIsCarried, and its Pieces' keys are not checked

@@ -19,15 +19,16 @@ struct Stamp {
   uint64_t device_ns, realtime_ns;
 };
 
-// In a poll's count. Such a poll takes one completion, and a Polled follows that in the answer. One that goes
-// on costs only what posting does.
+// In a poll's count. Such a poll takes one completion, and its Stamp follows that in the answer. One that
+// goes on costs only what posting does.
 inline constexpr uint32_t kPollOne = 1U << 31, kGoesOn = 1U << 30;
-struct Polled {
-  Stamp stamp;
-  uint64_t left;  // in the queue
-};
 
-// In the flags of a call's first send: none is posted unless the queue has room for all.
-inline constexpr uint32_t kAllOrNone = 1U << 29;
+// A command: posts a list of ibv_send_wr where it lies. hfi1's provider would cut a long one into many calls.
+inline constexpr uint32_t kPostList = 0x5350;
+struct PostList {
+  uint64_t first;
+  uint64_t refused;  // where to store the address of a request that is not taken; if 0, all are or none
+  uint64_t pair;
+};
 
 }  // namespace slowlight::contract::verbs_extras

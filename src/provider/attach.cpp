@@ -97,6 +97,7 @@ void set_private_calls(verbs_context& calls, void* const* providers) {
 void set_calls(verbs_context* calls, void* const* table) {
   librarys_set_calls(calls, table);
   if (calls->sz != sizeof *calls) return;  // another layout
+  calls->context.ops.post_send = post_list;
   if (calls->query_device_ex != query_device) providers_query = calls->query_device_ex;
   calls->query_device_ex = query_device;
   calls->query_rt_values = read_clock;

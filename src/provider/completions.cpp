@@ -12,7 +12,7 @@ struct Completions {
   struct {
     uint64_t count;
     ib_uverbs_wc entry;
-    Polled polled;
+    Stamp stamp;
   } answer;
 };
 
@@ -41,11 +41,7 @@ int start_poll(ibv_cq_ex* queue, ibv_poll_cq_attr* wanted) {
 
 // After one that has found nothing, a program that goes on is waiting, and pays for whole polls.
 int next_poll(ibv_cq_ex* queue) {
-  auto& answer = own(queue).answer;
-  if (answer.count == 0) return take(queue, kPollOne);
-  if (answer.polled.left != 0) return take(queue, kPollOne | kGoesOn);
-  answer.count = 0;
-  return ENOENT;
+  return take(queue, own(queue).answer.count == 0 ? kPollOne : kPollOne | kGoesOn);
 }
 
 void set_calls(ibv_cq_ex& queue) {
@@ -62,8 +58,8 @@ void set_calls(ibv_cq_ex& queue) {
   queue.read_slid = [](ibv_cq_ex* it) -> uint32_t { return entry(it).slid; };
   queue.read_sl = [](ibv_cq_ex* it) { return entry(it).sl; };
   queue.read_dlid_path_bits = [](ibv_cq_ex* it) { return entry(it).dlid_path_bits; };
-  queue.read_completion_ts = [](ibv_cq_ex* it) { return own(it).answer.polled.stamp.device_ns; };
-  queue.read_completion_wallclock_ns = [](ibv_cq_ex* it) { return own(it).answer.polled.stamp.realtime_ns; };
+  queue.read_completion_ts = [](ibv_cq_ex* it) { return own(it).answer.stamp.device_ns; };
+  queue.read_completion_wallclock_ns = [](ibv_cq_ex* it) { return own(it).answer.stamp.realtime_ns; };
 }
 
 const char* what_lacks(const ibv_cq_init_attr_ex& wanted) {

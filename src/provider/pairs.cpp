@@ -1,4 +1,5 @@
-// ibv_create_qp_ex, and the ibv_wr_* calls. They build a list of plain requests, which their end posts.
+// ibv_create_qp_ex, ibv_post_send and the ibv_wr_* calls. These build a list of plain requests, which their
+// end posts.
 #include <algorithm>
 #include <cstdlib>
 #include <span>
@@ -90,9 +91,8 @@ int post(Pair& pair) {
     if (pair.calls.qp_base.qp_type == IBV_QPT_UD && !pair.request(i).wr.ud.ah) return EINVAL;
     if (i != 0) pair.request(i - 1).next = &pair.request(i);
   }
-  pair.request(0).send_flags |= kAllOrNone;
-  ibv_send_wr* refused = nullptr;
-  return ibv_post_send(&pair.calls.qp_base, &pair.request(0), &refused);
+  const ibv_qp& base = pair.calls.qp_base;
+  return tell(base.context, kPostList, PostList{address_of(&pair.request(0)), 0, base.handle});
 }
 
 void set_calls(ibv_qp_ex& calls) {
@@ -175,6 +175,14 @@ int tell_device(ibv_context* context, const ibv_qp_init_attr_ex& wanted, Pair& p
 }
 
 }  // namespace
+
+int post_list(ibv_qp* pair, ibv_send_wr* first, ibv_send_wr** refused) {
+  ibv_send_wr* untaken = first;
+  const int error =
+      tell(pair->context, kPostList, PostList{address_of(first), address_of(&untaken), pair->handle});
+  if (error != 0) *refused = untaken;
+  return error;
+}
 
 ibv_qp* create_pair(ibv_context* context, ibv_qp_init_attr_ex* wanted) {
   constexpr uint64_t kIsExtended = 2;

@@ -39,6 +39,7 @@ inline int refuse(const ibv_context* context, const char* what) {
 }
 
 ibv_cq_ex* create_completions(ibv_context* context, ibv_cq_init_attr_ex* wanted);
+int post_list(ibv_qp* pair, ibv_send_wr* first, ibv_send_wr** refused);
 ibv_qp* create_pair(ibv_context* context, ibv_qp_init_attr_ex* wanted);
 
 }  // namespace slowlight::provider

@@ -170,6 +170,7 @@ void Nic::post(Pair& pair, const PostSend& post, Pieces pieces, Content carried)
                    .flags = post.flags,
                    .verb = post.verb,
                    .tos = post.tos,
+                   .source_port = post.source_port,
                    .peer_address = post.peer_address,
                    .peer_pair = post.peer_pair,
                    .remote_key = post.remote_key,

@@ -211,9 +211,10 @@ void Nic::send_datagram(Stream& stream) {
                       .key = has_own_key ? message.remote_key : pair.settings.queue_key,
                       .immediate = message.immediate,
                       .source_pair = pair.number & kNumberMask};
-  const Envelope envelope{.destination = message.peer_address,
-                          .source_port = port_for(pair.first_path),
-                          .tos = untrimmable(message.tos)};
+  const Envelope envelope{
+      .destination = message.peer_address,
+      .source_port = port_for(message.source_port != 0 ? message.source_port : pair.first_path),
+      .tos = untrimmable(message.tos)};
   start(pair.lane, build(nic_of_address(message.peer_address), envelope, header,
                          message.content.read(0, message.length)));
   note_acked(stream, stream.sent = message.end);

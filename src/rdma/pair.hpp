@@ -26,7 +26,8 @@ struct MessageFields {
   uint32_t received = 0;     // of its response's bytes
   uint32_t resumed = 0;      // the byte of that from which a read last asked
   bool is_answered = false;  // by the peer; or for an atomic's response, by the host
-  uint8_t tos = 0;           // this and the next two are a datagram's
+  uint8_t tos = 0;           // this and the next three are a datagram's
+  uint16_t source_port = 0;
   uint32_t peer_address = 0, peer_pair = 0;
   uint32_t remote_key = 0, immediate = 0;
   uint32_t messages_done = 0;  // this and the next are a response's

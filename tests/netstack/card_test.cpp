@@ -144,6 +144,21 @@ TEST(Rss, toeplitz_gives_the_published_hashes) {
   EXPECT_EQ(toeplitz(key, words), 0x51ccc178);
 }
 
+// As under the drivers of DPDK up to 20.11.
+TEST(Card, hashes_before_its_driver_has_named_any_kind) {
+  Driven sender(HostId{0}), receiver(HostId{1});
+  sender.send(unsummed(kProtocolUdp, 100));
+  sender.send(unsummed(kProtocolTcp, 100));
+  sender.pass_to(receiver);
+  receiver.mail(Operation::kSetHashedKinds, uint64_t{0});
+  sender.run_until(receiver.now());
+  sender.send(unsummed(kProtocolUdp, 100));
+  sender.pass_to(receiver);
+  std::vector<bool> are_hashed;
+  for (const auto& [packet, status] : receiver.received()) are_hashed.push_back(status & Rx::kHashed);
+  EXPECT_THAT(are_hashed, ElementsAre(true, true, false));
+}
+
 TEST(Card, fills_in_just_the_checksums_that_are_asked_for_and_flags_the_others) {
   for (const uint8_t protocol : {kProtocolUdp, kProtocolTcp}) {
     Driven sender(HostId{0}), receiver(HostId{1});

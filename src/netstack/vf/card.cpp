@@ -24,8 +24,14 @@ bool for_each_part(Bus& bus, uint64_t address, size_t bytes, bool writes, const 
 
 }  // namespace
 
-Card::Card(Ip& ip, uint32_t index, Bus& bus, uint32_t* registers)
-    : ip_(ip), index_(index), bus_(bus), registers_(registers), outgoing_(ip.arena()), incoming_(ip.arena()) {
+Card::Card(Ip& ip, uint32_t index, Bus& bus, uint32_t* registers, uint8_t priority)
+    : ip_(ip),
+      index_(index),
+      priority_(priority),
+      bus_(bus),
+      registers_(registers),
+      outgoing_(ip.arena()),
+      incoming_(ip.arena()) {
   for (TransmitQueue& queue : transmit_queues_) {
     queue.card = this;
     queue.backlogs = queue.by_priority;

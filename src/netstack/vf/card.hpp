@@ -29,8 +29,8 @@ class Bus {
 
 class Card {
  public:
-  // `registers` has kRegisterBytes.
-  Card(Ip& ip, uint32_t index, Bus& bus, uint32_t* registers);
+  // `registers` has kRegisterBytes. Frames whose TOS names no priority get `priority`.
+  Card(Ip& ip, uint32_t index, Bus& bus, uint32_t* registers, uint8_t priority = 0);
   ~Card();
 
   void reset();
@@ -105,6 +105,7 @@ class Card {
 
   Ip& ip_;
   const uint32_t index_;
+  const uint8_t priority_;
   Bus& bus_;
   uint32_t* const registers_;
   TransmitQueue transmit_queues_[kQueues];

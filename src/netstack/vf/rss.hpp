@@ -58,7 +58,8 @@ struct Rss {
 
   uint32_t queue_for(uint32_t hash) const { return table[hash % kTableEntries]; }
 
-  uint64_t hashed_kinds = 0;  // all others go to the first queue
+  // All others go to the first queue. Older drivers leave these to the physical function, which hashes all.
+  uint64_t hashed_kinds = kHashableKinds;
   Key key{};
   std::array<uint8_t, kTableEntries> table{};
 };

@@ -151,6 +151,7 @@ std::string_view Card::send_packet(TransmitQueue& queue, std::span<uint8_t> pack
     if (!is_sound) finish_transport_checksum(packet.data(), bytes);
   }
   if (!is_sound) header.checksum = IpHeader::kDamaged;
+  if (header.tos <= kEcnMask) header.tos |= priority_ << 5;
 
   const Draft draft = ip_.draft_copy(destination, packet.data(), bytes);
   ip_.note_datagram(draft);

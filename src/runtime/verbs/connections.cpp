@@ -16,7 +16,7 @@ constexpr uint8_t kSendsMax = 14;
 // InfiniBand's reasons for a rejection.
 constexpr uint16_t kGaveUp = 4, kNoSuchConnection = 6, kNoListener = 8, kByProgram = 28;
 
-void send_message(uint8_t device, uint32_t to_address, const ManagerMessage& message) {
+void send_message(uint8_t device, uint32_t to_address, uint8_t priority, const ManagerMessage& message) {
   current.host->rdma->make_due_accesses();  // whose answers may bear earlier times
   const ManagerMessage::Bytes bytes = message.encode(address_of_device(device), to_address);
   const rdma::Piece piece{.bytes = sizeof bytes};
@@ -25,7 +25,7 @@ void send_message(uint8_t device, uint32_t to_address, const ManagerMessage& mes
   post.pair = post.peer_pair = rdma::kManagerPair;
   post.remote_key = rdma::kManagerQueueKey;
   post.peer_address = to_address;
-  post.tos = tos_of(message.tos, 0);
+  post.tos = tos_of(message.tos, 0, priority);
   post.verb = rdma::Verb::kSend;
   post.flags = rdma::PostSend::kInline | rdma::PostSend::kIsCarried;
   send_data({.time = now(), .kind = rdma::Kind::kCarried, .nic = device}, bytes.data(), sizeof bytes);
@@ -34,6 +34,7 @@ void send_message(uint8_t device, uint32_t to_address, const ManagerMessage& mes
 void take_request(const Connection& listener, const rdma::ManagerDatagram& datagram,
                   const ManagerMessage& request) {
   auto& made = *arena().create<Connection>(*listener.file, listener.user_handle, listener.port_space);
+  made.priority = listener.priority;
   made.state = Connection::State::kRequestReceived;
   made.listener = listener.number;
   made.device = datagram.nic;
@@ -70,7 +71,7 @@ void Connection::send(Kind kind, uint16_t reason) const {
                          port, peer_port, active_mtu(), tos,         timeout, offer_};
   message.to_address = peer_loopback ?: peer_address;
   if (kind == Kind::kLeave) message.offer.qp_num = peer_pair_;
-  send_message(*device, peer_address, message);
+  send_message(*device, peer_address, priority, message);
 }
 
 void Connection::enter(State next) {
@@ -260,7 +261,8 @@ void Connections::receive(const rdma::ManagerDatagram& datagram) {
   const auto message = ManagerMessage::decode({after(datagram), datagram.bytes - sizeof datagram});
   if (!message) return;
   const auto answer = [&](Kind kind, const Rejection& rejection) {
-    send_message(datagram.nic, datagram.source_address,
+    const Connection* asked = find(message->to);
+    send_message(datagram.nic, datagram.source_address, asked ? asked->priority : 0,
                  {.kind = kind,
                   .from = message->to,
                   .to = message->from,

@@ -88,6 +88,7 @@ struct Connection : ListNode<> {
   uint32_t address = 0, peer_address = 0;
   uint32_t peer_number = 0;
   uint8_t tos = 0;
+  uint8_t priority = 0;  // its program's
   uint8_t timeout = 17;  // Linux's, which is half a second
 
  private:

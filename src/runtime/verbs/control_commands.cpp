@@ -147,10 +147,9 @@ long make_route(Context& context, const ib_uverbs_create_ah& command) {
   auto* domain = context.find<Domain>(command.pd_handle);
   const ib_uverbs_ah_attr& to = command.attr;
   if (!domain || !to.is_global || to.port_num != 1 || to.grh.sgid_index >= kGids) return -EINVAL;
-  const uint32_t address = address_in_gid(to.grh.dgid);
-  if (const long error = check_path(context.device, address, to.static_rate)) return error;
-  return make<Route>(context, command.response, handle_of, *domain, address,
-                     tos_of(to.grh.traffic_class, to.sl));
+  if (const long error = check_path(context.device, address_in_gid(to.grh.dgid), to.static_rate))
+    return error;
+  return make<Route>(context, command.response, handle_of, *domain, to);
 }
 
 long make_channel(Context&, const ib_uverbs_create_comp_channel& command) {

@@ -31,6 +31,42 @@ long post_each(const auto& command, GuestVector body, const auto& post) {
   return respond(command.response, uint32_t{0});
 }
 
+// A request of the program's own list, in the form that the library would give it.
+long read_listed(const ibv_send_wr& listed, bool is_datagram, ib_uverbs_send_wr& request) {
+  request = {listed.wr_id,
+             static_cast<uint32_t>(listed.num_sge),
+             listed.opcode,
+             listed.send_flags,
+             {listed.imm_data}};
+  if (is_datagram) {
+    ibv_ah route;
+    if (!read_guest(route, GuestPtr<const ibv_ah>(reinterpret_cast<uintptr_t>(listed.wr.ud.ah))))
+      return -EINVAL;
+    request.wr.ud = {route.handle, listed.wr.ud.remote_qpn, listed.wr.ud.remote_qkey};
+  } else if (listed.opcode > IBV_WR_RDMA_READ) {
+    const auto& [address, compare_or_add, swap, key] = listed.wr.atomic;
+    request.wr.atomic = {address, compare_or_add, swap, key};
+  } else {
+    request.wr.rdma = {listed.wr.rdma.remote_addr, listed.wr.rdma.rkey};
+  }
+  return request.num_sge <= rdma::kPiecesMax ? 0 : -EINVAL;
+}
+
+// Shows `take` the requests from `at` on, until one fails. `at` is then that one.
+long walk_list(uint64_t& at, bool is_datagram, const auto& take) {
+  for (ibv_send_wr listed; at != 0; at = reinterpret_cast<uintptr_t>(listed.next)) {
+    ib_uverbs_send_wr request;
+    rdma::Piece pieces[rdma::kPiecesMax];
+    if (!read_guest(listed, GuestPtr<const ibv_send_wr>(at))) return -EFAULT;
+    if (const long error = read_listed(listed, is_datagram, request)) return error;
+    const GuestPtr<const void> its_pieces(reinterpret_cast<uintptr_t>(listed.sg_list));
+    if (request.num_sge != 0 && !copy_from_guest(pieces, its_pieces, request.num_sge * sizeof *pieces))
+      return -EFAULT;
+    if (const long error = take(request, Pieces(pieces, request.num_sge))) return error;
+  }
+  return 0;
+}
+
 }  // namespace
 
 long DeviceFile::write(Buffers& buffers) {
@@ -57,6 +93,8 @@ long DeviceFile::dispatch(uint32_t number, GuestVector body) {
       return poll_completions(body);
     case IB_USER_VERBS_CMD_POST_SEND:
       return post_sends(body);
+    case verbs_extras::kPostList:
+      return post_list(body);
     case IB_USER_VERBS_CMD_POST_RECV:
       return post_receives<Pair>(body);
     case IB_USER_VERBS_CMD_POST_SRQ_RECV:
@@ -67,27 +105,27 @@ long DeviceFile::dispatch(uint32_t number, GuestVector body) {
 }
 
 long DeviceFile::poll_completions(GuestVector body) {
-  using verbs_extras::kGoesOn, verbs_extras::kPollOne, verbs_extras::Polled;
+  using verbs_extras::kGoesOn, verbs_extras::kPollOne, verbs_extras::Stamp;
   end_start_up(this_thread());
   ib_uverbs_poll_cq command{};
   const long error = read_command(command, body);
   const bool is_extended = command.ne & kPollOne;
-  charge_verb(is_extended && (command.ne & kGoesOn) ? Duration{} : link::port().config.rdma_poll_cost);
+  const bool goes_on = is_extended && (command.ne & kGoesOn);
+  charge_verb(goes_on ? Duration{} : link::port().config.rdma_poll_cost);
   if (error != 0) return error;
   auto* queue = context_.find<Completions>(command.cq_handle);
   if (!queue) return -EINVAL;
   const uint64_t count = std::min(is_extended ? 1 : command.ne, queue->entries.size());
   const auto response =
       guest_writable(GuestPtr<uint64_t>(uint64_t{command.response}),
-                     sizeof count + count * (sizeof(ib_uverbs_wc) + (is_extended ? sizeof(Polled) : 0)));
+                     sizeof count + count * (sizeof(ib_uverbs_wc) + (is_extended ? sizeof(Stamp) : 0)));
   if (!response) return -EFAULT;
   *response.data = count;
   auto* entries = reinterpret_cast<ib_uverbs_wc*>(response.data + 1);
   if (is_extended && count != 0)
-    *reinterpret_cast<Polled*>(entries + 1) = {stamp_of(queue->entries.front().time),
-                                               queue->entries.size() - 1};
+    *reinterpret_cast<Stamp*>(entries + 1) = stamp_of(queue->entries.front().time);
   std::generate_n(entries, count, [&] { return queue->entries.pop_front().plain; });
-  if (count == 0) note_empty_poll(queue);
+  if (count == 0 && !goes_on) note_empty_poll(queue);
   return 0;
 }
 
@@ -112,11 +150,30 @@ long DeviceFile::post_sends(GuestVector body) {
   if (const long error = read_command(command, body)) return error;
   Pair* pair = context_.find<Pair>(command.qp_handle);
   if (!pair) return -EINVAL;
-  const uint32_t count = command.wr_count;
-  return post_each<ib_uverbs_send_wr>(command, body, [&](const auto& request, Pieces pieces) -> long {
-    if ((request.send_flags & verbs_extras::kAllOrNone) && pair->room_for_sends() < count) return -ENOMEM;
-    return pair->post_send(request, pieces);
-  });
+  return post_each<ib_uverbs_send_wr>(
+      command, body, [&](const auto& request, Pieces pieces) { return pair->post_send(request, pieces); });
+}
+
+long DeviceFile::post_list(GuestVector body) {
+  end_start_up(this_thread());
+  charge_verb();
+  verbs_extras::PostList command;
+  if (const long error = read_command(command, body)) return error;
+  Pair* pair = context_.find<Pair>(command.pair);
+  if (!pair) return -EINVAL;
+  uint64_t at = command.first;
+  if (command.refused == 0) {
+    uint32_t before = 0;
+    const auto check = [&](const auto& request, Pieces pieces) {
+      return pair->check_send(request, pieces, before++);
+    };
+    if (const long error = walk_list(at, pair->is_datagram(), check)) return error;
+    at = command.first;
+  }
+  const auto post = [&](const auto& request, Pieces pieces) { return pair->post_send(request, pieces); };
+  const long error = walk_list(at, pair->is_datagram(), post);
+  if (error != 0 && command.refused != 0) respond(command.refused, at);
+  return error;
 }
 
 template <class Queue>

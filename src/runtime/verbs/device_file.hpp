@@ -29,6 +29,7 @@ class DeviceFile final : public File {
   long dispatch(uint32_t number, GuestVector body);
   long poll_completions(GuestVector body);
   long post_sends(GuestVector body);
+  long post_list(GuestVector body);
   template <class Queue>
   long post_receives(GuestVector body);
 

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "runtime/cyclic_id.hpp"
+#include "runtime/sched/program_priority.hpp"
 #include "runtime/verbs/connections.hpp"
 
 namespace slowlight::runtime::verbs {
@@ -250,6 +251,7 @@ long ManagerFile::create(const Request& request) {
   const auto& command = request.as<rdma_ucm_create_id>();
   if (command.ps != RDMA_PS_TCP && command.ps != RDMA_PS_UDP) return -EINVAL;
   auto& made = *arena().create<Connection>(*this, command.uid, command.ps);
+  made.priority = program_priority();
   const long error = request.respond(command.response, made.number);
   if (error != 0) made.abandon();
   return error;

@@ -12,6 +12,7 @@
 #include "freestanding/vector.hpp"
 #include "runtime/fd/file.hpp"
 #include "runtime/kernel.hpp"
+#include "runtime/sched/program_priority.hpp"
 
 namespace slowlight::runtime::verbs {
 
@@ -87,6 +88,7 @@ struct Context : ListNode<> {
   T* find(uint32_t number) const;
 
   const uint8_t device;
+  const uint8_t priority = program_priority();
   AddressSpace* space = current.space;  // null once that is gone
   uint32_t next_number = 0;             // if the program has chosen one
   bool has_connected = false;           // a pair, ever
@@ -155,20 +157,30 @@ class Use {
 
 using Domain = ObjectOf<ObjectKind::kDomain>;
 
-// An address handle.
+// The traffic class decides the priority, or else the service level does, or else the program's own.
+constexpr uint8_t tos_of(uint8_t traffic_class, uint8_t level, uint8_t programs_priority) {
+  return traffic_class > 3 ? traffic_class & ~3 : (level != 0 ? level : programs_priority) << 5;
+}
+
+// 0 leaves it to the NIC.
+inline uint16_t source_port_for(uint32_t flow_label) {
+  return flow_label != 0 ? ibv_flow_label_to_udp_sport(flow_label) : 0;
+}
+
+// An address handle. As in Linux, the route gives its hop limit, whatever the program asks for.
 struct Route final : ObjectOf<ObjectKind::kRoute> {
-  Route(Domain& domain, uint32_t address, uint8_t tos)
-      : ObjectOf(domain.context), domain(&domain), address(address), tos(tos) {}
+  Route(Domain& domain, const ib_uverbs_ah_attr& to)
+      : ObjectOf(domain.context),
+        domain(&domain),
+        address(address_in_gid(to.grh.dgid)),
+        source_port(source_port_for(to.grh.flow_label)),
+        tos(tos_of(to.grh.traffic_class, to.sl, context.priority)) {}
 
   Use<Domain> domain;
   uint32_t address;
+  uint16_t source_port;
   uint8_t tos;
 };
-
-// The traffic class decides the priority, or else the service level does.
-constexpr uint8_t tos_of(uint8_t traffic_class, uint8_t level) {
-  return traffic_class != 0 ? traffic_class & ~3 : level << 5;
-}
 
 // Of all the host's devices.
 struct Objects {

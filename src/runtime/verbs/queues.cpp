@@ -26,6 +26,12 @@ long list_receive(uint8_t device, ReceiveCount& count, uint32_t pair, uint32_t s
   return 0;
 }
 
+uint64_t bytes_in(Pieces pieces) {
+  uint64_t bytes = 0;
+  for (const rdma::Piece& piece : pieces) bytes += piece.bytes;
+  return bytes;
+}
+
 uint32_t opcode_of(const rdma::Completion& completion) {
   constexpr uint32_t kOfSends[] = {IBV_WC_RDMA_WRITE, IBV_WC_RDMA_WRITE, IBV_WC_SEND,     IBV_WC_SEND,
                                    IBV_WC_RDMA_READ,  IBV_WC_COMP_SWAP,  IBV_WC_FETCH_ADD};
@@ -217,12 +223,11 @@ void Pair::tell_settings() {
       .receive_psn = kept.rq_psn,
       .send_psn = kept.sq_psn,
       .path_mtu = static_cast<uint16_t>(128 << (kept.path_mtu != 0 ? kept.path_mtu : active_mtu())),
-      .source_port =
-          kept.dest.flow_label != 0 ? ibv_flow_label_to_udp_sport(kept.dest.flow_label) : uint16_t{},
+      .source_port = source_port_for(kept.dest.flow_label),
       .state = static_cast<rdma::State>(kept.qp_state),
       .is_datagram = is_datagram_,
       .access = static_cast<uint8_t>(kept.qp_access_flags),
-      .tos = tos_of(kept.dest.traffic_class, kept.dest.sl),
+      .tos = tos_of(kept.dest.traffic_class, kept.dest.sl, context.priority),
       .timeout = kept.timeout,
       .retries = kept.retry_cnt,
       .not_ready_retries = kept.rnr_retry,
@@ -260,6 +265,7 @@ void Pair::list_send(const ib_uverbs_send_wr& request, Pieces pieces, uint8_t fl
     post.remote_key = request.wr.ud.remote_qkey & kOwnKeyBit ? attributes_->qkey : request.wr.ud.remote_qkey;
     post.peer_address = route->address;
     post.peer_pair = request.wr.ud.remote_qpn & kNumberMax;
+    post.source_port = route->source_port;
     post.tos = route->tos;
   } else if (post.verb > Verb::kRead) {
     post.remote_address = request.wr.atomic.remote_addr;
@@ -272,7 +278,7 @@ void Pair::list_send(const ib_uverbs_send_wr& request, Pieces pieces, uint8_t fl
   }
 }
 
-long Pair::post_send(const ib_uverbs_send_wr& request, Pieces pieces) {
+long Pair::check_send(const ib_uverbs_send_wr& request, Pieces pieces, uint32_t before) const {
   if (request.opcode > IBV_WR_ATOMIC_FETCH_AND_ADD) {
     note_unsupported("RDMA: invalidating, binding or segmenting, as ibv_wr_opcode", request.opcode);
     return -EINVAL;
@@ -280,17 +286,22 @@ long Pair::post_send(const ib_uverbs_send_wr& request, Pieces pieces) {
   const auto verb = static_cast<Verb>(request.opcode);
   const bool sends_bytes = verb < Verb::kRead;
   const bool is_inline = sends_bytes && (request.send_flags & IBV_SEND_INLINE);
-  const Route* route = is_datagram_ ? context.find<Route>(request.wr.ud.ah) : nullptr;
-  uint64_t bytes = 0;
-  for (const rdma::Piece& piece : pieces) bytes += piece.bytes;
+  const uint64_t bytes = bytes_in(pieces);
   if (attributes_->qp_state < IBV_QPS_RTS || (!is_inline && pieces.size() > attributes_->max_send_sge) ||
       bytes > (is_inline ? attributes_->max_inline_data : rdma::kMessageBytesMax) ||
       (type_ == IBV_QPT_UC && !sends_bytes) ||
       (verb > Verb::kRead && (pieces.size() != 1 || bytes != sizeof(uint64_t))) ||
-      (is_datagram_ && (!route || !sends_bytes || verb < Verb::kSend || bytes > 128U << active_mtu())))
+      (is_datagram_ && (!context.find<Route>(request.wr.ud.ah) || !sends_bytes || verb < Verb::kSend ||
+                        bytes > 128U << active_mtu())))
     return -EINVAL;
-  if (room_for_sends() == 0) return -ENOMEM;
+  return sends_.size() + before < attributes_->max_send_wr ? 0 : -ENOMEM;
+}
 
+long Pair::post_send(const ib_uverbs_send_wr& request, Pieces pieces) {
+  if (const long error = check_send(request, pieces, 0)) return error;
+  const bool sends_bytes = request.opcode < IBV_WR_RDMA_READ;
+  const bool is_inline = sends_bytes && (request.send_flags & IBV_SEND_INLINE);
+  const uint64_t bytes = bytes_in(pieces);
   uint8_t copy[kInlineBytesMax];
   for (size_t at = 0; const rdma::Piece& piece : is_inline ? pieces : Pieces()) {
     if (!copy_from_guest(copy + at, GuestPtr<const void>(piece.address), piece.bytes)) return -EFAULT;
@@ -303,7 +314,7 @@ long Pair::post_send(const ib_uverbs_send_wr& request, Pieces pieces) {
       (attributes_->sq_sig_all ? PostSend::kSignaled : 0) | (is_inline ? PostSend::kInline : 0) |
       (is_carried ? PostSend::kIsCarried : 0) |
       (request.send_flags & kTellDeparture ? PostSend::kTellsDeparture : 0);
-  list_send(request, pieces, flags, route);
+  list_send(request, pieces, flags, is_datagram_ ? context.find<Route>(request.wr.ud.ah) : nullptr);
   sends_.push_back(arena(), is_carried ? bytes : 0);
   carried_bytes_ += sends_.back();
   const rdma::Record carried{.time = now(), .kind = rdma::Kind::kCarried, .nic = context.device};

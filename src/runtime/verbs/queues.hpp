@@ -60,7 +60,9 @@ class Pair final : public ObjectOf<ObjectKind::kPair> {
   bool revoke() override;
   const ib_uverbs_query_qp_resp& attributes() const { return *attributes_; }
   long modify(const ib_uverbs_modify_qp& request);
-  uint32_t room_for_sends() const { return attributes_->max_send_wr - sends_.size(); }
+  bool is_datagram() const { return is_datagram_; }
+  // 0 if it would be taken after so many others.
+  long check_send(const ib_uverbs_send_wr& request, Pieces pieces, uint32_t before) const;
   long post_send(const ib_uverbs_send_wr& request, Pieces pieces);
   long post_receive(uint64_t id, Pieces pieces);
 

@@ -5,6 +5,7 @@
 
 #include "runtime/fd/descriptors.hpp"
 #include "runtime/fd/eventfd.hpp"
+#include "runtime/sched/program_priority.hpp"
 #include "runtime/socket/model/model_stack.hpp"
 #include "runtime/vfio/group.hpp"
 
@@ -75,7 +76,7 @@ PciDevice::PciDevice(Group& group)
     : File(FileKind::kRegisters, O_RDWR),
       group_(&group),
       registers_(static_cast<char*>(arena().allocate_pages(vf::kRegisterBytes))),
-      card_(stack().ip(), group.index, *this, reinterpret_cast<uint32_t*>(registers_)) {
+      card_(stack().ip(), group.index, *this, reinterpret_cast<uint32_t*>(registers_), program_priority()) {
   group.device = this;
 }
 

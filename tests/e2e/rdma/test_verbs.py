@@ -21,7 +21,8 @@ def server_and_client(*command, **settings):
     "protecting_and_unmapping", "freeing", "truncating", "revoking", "leaving", "establishing",
     "counting_shared_receives", "time_wait", "listening_on_loopback", "listening_on_both_families",
     "listening_on_two_addresses", "listening_on_a_shared_port", "packet_numbers",
-    "building_requests", "building_all_or_none", "stamping"])
+    "building_requests", "building_all_or_none", "stamping", "building_long_batches", "posting_long_lists",
+    "completing_within_a_poll"])
 def test_within_a_host(lab, case):
     output = lab.run(experiment(program(0, CASES, case), host=RDMA))
     assert output.text(0) == "right\n"

@@ -250,6 +250,7 @@ static void deregistering(void) {
 
 #include "rdma_extended_cases.h"
 #include "rdma_key_cases.h"
+#include "rdma_list_cases.h"
 #include "rdma_setup_cases.h"
 
 // A child spins on shared memory, which its sleeping parent has registered.
@@ -368,6 +369,10 @@ int main(int count, char** words) {
   CASE(shared_memory)
   CASE(building_requests)
   CASE(building_all_or_none)
+  CASE(building_long_batches)
+  CASE(posting_long_lists)
+  CASE(completing_within_a_poll)
+  CASE(spraying, words[2])
   CASE(stamping)
   CASE(refusing)
   CASE(paths)

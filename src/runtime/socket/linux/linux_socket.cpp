@@ -6,6 +6,7 @@
 
 #include "runtime/fd/descriptors.hpp"
 #include "runtime/sched/host.hpp"
+#include "runtime/sched/program_priority.hpp"
 #include "runtime/socket/linux/linux_stack.hpp"
 #include "runtime/socket/socket.hpp"
 
@@ -183,8 +184,7 @@ long LinuxStack::make_socket(int domain, int type, int protocol, File*& made) {
     return -EPERM;
   const long fd = library.call(__NR_socket, words_of(domain, type, protocol));
   if (fd < 0) return fd;
-  const uint8_t tos =
-      is_inet || domain == AF_PACKET ? link::port().config.programs[this_process().program].priority << 5 : 0;
+  const uint8_t tos = is_inet || domain == AF_PACKET ? program_priority() << 5 : 0;
   auto* socket = new LinuxSocket(static_cast<int>(fd), tos, type == SOCK_STREAM && this_host().is_counted);
   if (is_inet && tos != 0) socket->write_tos(SOL_IP, 0);
   if (domain == AF_INET6 && tos != 0 && link::port().config.has_ipv6) socket->write_tos(SOL_IPV6, 0);

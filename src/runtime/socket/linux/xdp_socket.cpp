@@ -10,6 +10,7 @@
 #include "runtime/memory/memory_calls.hpp"
 #include "runtime/memory/real_memory.hpp"
 #include "runtime/sched/host.hpp"
+#include "runtime/sched/program_priority.hpp"
 #include "runtime/socket/linux/bpf_file.hpp"
 #include "runtime/socket/linux/linux_stack.hpp"
 #include "runtime/socket/socket.hpp"
@@ -121,7 +122,7 @@ long make_xdp_socket(int type, int protocol, File*& made) {
     return -EAFNOSUPPORT;
   }
   if (!may_see_packets()) return -EPERM;
-  if (link::port().config.programs[this_process().program].priority != 0)
+  if (program_priority() != 0)
     return refuse("AF_XDP in a program with a priority: write it in each frame's TOS instead");
   const long fd = library().call(__NR_socket, words_of(AF_XDP, type, protocol));
   if (fd < 0) return fd;

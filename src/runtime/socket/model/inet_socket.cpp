@@ -3,6 +3,7 @@
 #include <net/if.h>
 
 #include "runtime/sched/host.hpp"
+#include "runtime/sched/program_priority.hpp"
 #include "runtime/socket/model/interface_table.hpp"
 
 namespace slowlight::runtime {
@@ -26,7 +27,7 @@ long InetSocket::put_number(int level, int number, OptionReply& reply) {
 }
 
 void InetSocket::take_program_priority() {
-  settings().tos = program_tos_ = stack().ip().config().programs[this_process().program].priority << 5;
+  settings().tos = program_tos_ = program_priority() << 5;
   if (stack().ip().has_ipv6()) settings().traffic_class = program_tos_;
 }
 
