@@ -98,7 +98,8 @@ std::vector<Recipe> ssh_recipes(const ClusterOptions& options, const std::vector
     std::vector<std::string> argv = destination_words(machine.destination);
     // What the user's configuration sets up for their own logins is left out, as scp leaves it out.
     for (const char* option :
-         {"ClearAllForwardings=yes", "ForwardX11=no", "PermitLocalCommand=no", "RemoteCommand=none"})
+         {"ClearAllForwardings=yes", "ForwardAgent=no", "ForwardX11=no", "GSSAPIDelegateCredentials=no",
+          "Tunnel=no", "PermitLocalCommand=no", "RemoteCommand=none"})
       argv.insert(argv.begin(), {"-o", option});
     argv.insert(argv.begin(), {"sh", "-c", fmt::format(R"(exec {} "$@")", options.ssh), "ssh", "-T", "-o",
                                "BatchMode=yes", "-o", "ConnectTimeout=20", "-o", "ServerAliveCountMax=120",

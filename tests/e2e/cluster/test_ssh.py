@@ -60,6 +60,20 @@ def test_what_is_configured_for_a_persons_own_logins_is_left_out(lab, ssh, expec
     assert not (lab.path / "greeted").exists()
 
 
+def test_no_worker_gets_the_users_agent(lab, ssh, monkeypatch):
+    with (lab.path / "ssh/client").open("a") as client:
+        client.write("ForwardAgent yes\n")
+    socket = lab.path / "agent"
+    monkeypatch.setenv("SSH_AUTH_SOCK", str(socket))
+    with subprocess.Popen(["ssh-agent", "-D", "-a", socket], stdout=subprocess.DEVNULL) as agent:
+        try:
+            wait_until(socket.exists)
+            for pid in await_progress(lab.start(loaded(), *ssh, "--workers", 3), 2 * MS):
+                assert b"SSH_AUTH_SOCK" not in Path(f"/proc/{pid}/environ").read_bytes()
+        finally:
+            agent.terminate()
+
+
 def test_workers_are_started_restarted_and_cleared_away(lab, ssh, expected):
     output = lab.start(loaded(), *ssh, "--workers", 3)
     pids = await_progress(output, 2 * MS)
