@@ -51,8 +51,8 @@ void add_defaults(Document& root, std::string_view text) {
     return;
   const Setting host = Setting(root)["host"];
   if (host["stack"]) return;  // which only model 1 left out
-  host["uptime"].or_default("0s");
-  host["tcp"]["hystart"].or_default("false");
+  if (!host["uptime"]) host["uptime"].rewrite("0s");
+  if (!host["tcp"]["hystart"]) host["tcp"]["hystart"].rewrite("false");
 }
 
 void add_size_units(Document& root, uint32_t model) {
@@ -61,8 +61,8 @@ void add_size_units(Document& root, uint32_t model) {
     const std::string name = sizes.kind == Document::Kind::kMap ? sizes.entry("cdf").text : sizes.text;
     if (name.empty() || builtin_sizes(name) || parse_bytes(name)) return;
     sizes.kind = Document::Kind::kMap;
-    Setting(sizes)["cdf"].or_default(name);
-    Setting(sizes)["unit"].or_default("1B");
+    Setting(sizes)["cdf"].rewrite(name);
+    if (!Setting(sizes)["unit"]) Setting(sizes)["unit"].rewrite("1B");
   };
   const auto traffic = std::ranges::find(root.children, "traffic", &Document::key);
   if (traffic == root.children.end()) return;

@@ -150,61 +150,6 @@ class Converter : YAML::EventHandler {
   uint64_t text_bytes_ = 0;
 };
 
-void replace(Document& target, Document value) {
-  value.key = target.key;
-  target = std::move(value);
-}
-
-bool holds_choices(std::string_view key) { return key == "variants" || key == "scenarios"; }
-
-void merge(Document& base, const Document& changes) {
-  if (base.kind != Kind::kMap || changes.kind != Kind::kMap) return replace(base, changes);
-  for (const Document& change : changes.children) merge(base.entry(change.key), change);
-}
-
-// Removing a key must not make the map around it, which would turn a feature on. Returns whether `change` is
-// left with nothing to do.
-bool drop_idle_removals(Document& change, const Document& base) {
-  if (change.kind == Kind::kAbsent) return base.kind == Kind::kAbsent;
-  if (change.kind != Kind::kMap || change.children.empty()) return false;
-  const Document none;
-  change.children.remove_if([&](Document& entry) {
-    const auto old = std::ranges::find(base.children, entry.key, &Document::key);
-    return drop_idle_removals(entry, old != base.children.end() ? *old : none);
-  });
-  return change.children.empty();
-}
-
-// A bare name is a variant without changes, so one that is removed must leave no entry.
-bool remove_choice(Document& choices, std::string_view name) {
-  return choices.children.remove_if([&](const Document& choice) { return choice.key == name; }) != 0;
-}
-
-// `path` is the parent's.
-Document& descend(Document& parent, std::string_view path, std::string_view key, const std::string& origin) {
-  if (parent.kind == Kind::kList) {
-    const auto index = parse_scaled(key, 1);
-    if (index && *index < parent.children.size())
-      return *std::next(parent.children.begin(), static_cast<ptrdiff_t>(*index));
-    throw InputError(
-        "{}: {} is a list of {}, and has no item {}.\nPick an item by its number, from 0, as in "
-        "programs.0.start.",
-        origin, path, parent.children.size(), key);
-  }
-  if (parent.kind == Kind::kText) {
-    throw InputError(
-        "{}: {} is the single value {}, and has no key {}.\nSet it whole, as in {}='{{{}: ..., ...}}'.",
-        origin, path, quoted_text(parent.text), key, path, key);
-  }
-  if (std::exchange(parent.kind, Kind::kMap) == Kind::kAbsent) parent.origin = origin;
-  return parent.entry(key);
-}
-
-// A map that was not given has content once defaults are taken inside it.
-bool has_content(const Document& document) {
-  return document.kind != Kind::kAbsent || std::ranges::any_of(document.children, has_content);
-}
-
 void emit(YAML::Emitter& out, const Document& document) {
   if (document.kind == Kind::kText) {
     // Other readers of YAML would take these for something other than text.
@@ -223,7 +168,7 @@ void emit(YAML::Emitter& out, const Document& document) {
   } else {
     out << YAML::BeginMap;
     for (const Document& entry : document.children) {
-      if (has_content(entry)) emit(out << YAML::Key << entry.key << YAML::Value, entry);
+      if (entry.has_content()) emit(out << YAML::Key << entry.key << YAML::Value, entry);
     }
     out << YAML::EndMap;
   }
@@ -252,26 +197,16 @@ Document& Document::entry(std::string_view name) {
              : children.emplace_back(Document{.key = std::string(name), .origin = origin});
 }
 
+bool Document::has_content() const {
+  return kind != Kind::kAbsent || std::ranges::any_of(children, &Document::has_content);
+}
+
+Document parse_value(std::string_view yaml, const std::string& origin) {
+  return Converter(origin, false).parse(yaml);
+}
+
 Document parse_document(std::string_view yaml, const std::string& name) {
   return Converter(name, true).parse(yaml);
-}
-
-void overlay(Document& base, const Document& changes) {
-  for (Document change : changes.children) {
-    Document& old = base.entry(change.key);
-    if (holds_choices(change.key)) {  // the nulls inside are for when one is chosen
-      change.children.remove_if([&](const Document& choice) {
-        return choice.kind == Kind::kAbsent && remove_choice(old, choice.key);
-      });
-    } else if (change.key != "programs" && drop_idle_removals(change, old)) {  // there, {index} is no removal
-      continue;
-    }
-    merge(old, change);
-  }
-}
-
-bool is_about_choices(std::string_view assignment) {
-  return trim(assignment).starts_with("variant") || trim(assignment).starts_with("scenario");
 }
 
 std::string as_override_value(const Document& value) {
@@ -281,31 +216,6 @@ std::string as_override_value(const Document& value) {
   YAML::Emitter out;
   emit_value(out, value);
   return out.c_str();
-}
-
-void apply_override(Document& root, const std::string& assignment) {
-  constexpr size_t kShownBytes = 200;  // every value keeps a copy
-  const std::string origin = fmt::format("--set {}{}", assignment.substr(0, kShownBytes),
-                                         assignment.size() > kShownBytes ? "..." : "");
-  const size_t equals = assignment.find('=');
-  const auto keys = split(trim(std::string_view(assignment).substr(0, equals)), ".[]");
-  if (equals == std::string::npos || keys.empty() || keys.size() > kNestingMax) {
-    throw InputError("{}: this is not KEY=VALUE.\nWrite, for example, --set traffic.duration=5ms.", origin);
-  }
-  if (trim(std::string_view(assignment).substr(equals + 1)).empty())
-    throw InputError("{}: the value is missing.\nGive one, or null to remove the key.", origin);
-  Document value = Converter(origin, false).parse(assignment.substr(equals + 1));
-  if (value.kind == Kind::kAbsent && keys.size() == 2 && holds_choices(keys[0])) {
-    remove_choice(root.entry(keys[0]), keys[1]);
-    return;
-  }
-  Document* target = &root;
-  for (std::string_view key : keys) {
-    if (value.kind == Kind::kAbsent && drop_idle_removals(value, *target)) return;
-    const std::string_view path = trim({keys.front().data(), key.data()}, ".[");
-    target = &descend(*target, path, key, origin);
-  }
-  replace(*target, std::move(value));
 }
 
 std::string emit_document(const Document& root) {

@@ -25,22 +25,29 @@ struct Document {
   // The keys or words that its reader offered. A test holds the JSON Schema to them.
   std::vector<std::string> allowed;
 
-  bool is_read = false;  // see Setting::refuse_unread
+  bool is_read = false;     // see Setting::refuse_unread
+  bool is_default = false;  // a reader put it here, and not the user
 
   InputFiles* files = nullptr;  // through which the files that it names are read; none: directly
 
   // The entry with this key, added as absent if there is none.
   Document& entry(std::string_view name);
+
+  // A map that was not given has content once defaults are taken inside it.
+  bool has_content() const;
 };
 
 // `name` is the file's, for messages. Throws InputError.
 Document parse_document(std::string_view yaml, const std::string& name);
 
+// The same for a text that has no lines to name.
+Document parse_value(std::string_view yaml, const std::string& origin);
+
 // Both are whole files. Maps merge key by key; any other value replaces the old one, and null removes it.
 void overlay(Document& base, const Document& changes);
 
 // Applies "a.b.0.c=VALUE", where a number picks a list's item. VALUE is YAML, and replaces the old value
-// whole.
+// whole. A key that is there may itself have dots.
 void apply_override(Document& root, const std::string& assignment);
 
 // Whether it picks or changes a variant or a scenario, and so applies before those do.

@@ -15,6 +15,7 @@
 #include "experiment/program_classes.hpp"
 #include "experiment/rdma_defaults.hpp"
 #include "experiment/round_trips.hpp"
+#include "experiment/taken_defaults.hpp"
 #include "experiment/text.hpp"
 #include "experiment/topology_section.hpp"
 #include "experiment/traffic_files.hpp"
@@ -274,17 +275,21 @@ void forget_drawn_faults(Experiment& experiment) {
 
 Experiment resolve_experiment(Document& document, const Path& file,
                               const std::vector<std::string>& overrides) {
+  forget_taken_defaults(document);
   merge_includes(document, file);
   const Setting root(document);
   document.entry(kRdmaDefaultsKey) = {.key = kRdmaDefaultsKey};  // an earlier run's record
   const std::vector<std::string> added_vars = apply_changes(document, overrides);
-  root.allow_keys({"seed",     "stop",     "dilation",       "sync",     "topology",      "switch",
-                   "host",     "programs", "vars",           "variants", "variant",       "scenarios",
-                   "scenario", "traffic",  "trace",          "faults",   "measure",       "show",
-                   "hide",     "folder",   "program_hashes", "include",  kRdmaDefaultsKey});
+  root.allow_keys({"seed",           "stop",      "dilation",       "sync",           "topology",
+                   "switch",         "host",      "programs",       "vars",           "variants",
+                   "variant",        "scenarios", "scenario",       "traffic",        "trace",
+                   "faults",         "measure",   "show",           "hide",           "folder",
+                   "program_hashes", "include",   kRdmaDefaultsKey, kTakenDefaultsKey});
   if (root["include"])
     root["include"].fail(
         "cannot be given in a variant, a scenario or a --set.\nMove it to the top of the file.");
+  if (root[kTakenDefaultsKey])
+    root[kTakenDefaultsKey].fail("is a record, and no setting.\nTo hold a default, set its key.");
   if (root[kRdmaDefaultsKey])
     root[kRdmaDefaultsKey].fail("is a record, and no setting.\nGive the number under host.rdma.parameters.");
   document.entry("program_hashes") = {.key = "program_hashes"};  // an earlier run's record
@@ -329,7 +334,7 @@ Experiment resolve_experiment(Document& document, const Path& file,
   }
   root.refuse_unread();
   fill_in_kernels(experiment.host, root.files());
-  experiment.resolved_yaml = emit_document(document) + record_rdma_defaults(experiment, topology);
+  experiment.resolved_yaml = emit_with_taken_defaults(document) + record_rdma_defaults(experiment, topology);
   return experiment;
 }
 

@@ -123,9 +123,9 @@ void read_bypass_settings(const Layers& section, HostSettings& settings) {
     if (settings.nic_owner != NicOwner::kStack && settings.rdma)
       owner.fail("is {}, but host.rdma needs the same NICs.\nRemove one of them.", owner.text());
   }
-  if (section["huge_pages"] || settings.nic_owner != NicOwner::kStack)
-    settings.huge_pages =
-        section["huge_pages"].or_default(std::to_string(kHugePagesMax)).integer(0, kHugePagesMax);
+  // This default is not written down, where hosts that use a stack would inherit it.
+  if (settings.nic_owner != NicOwner::kStack) settings.huge_pages = kHugePagesMax;
+  if (const Setting pages = section["huge_pages"]) settings.huge_pages = pages.integer(0, kHugePagesMax);
 }
 
 bool read_ipv6(const Setting& setting, const Topology& topology) {

@@ -5,6 +5,7 @@
 
 #include "experiment/limits.hpp"
 #include "experiment/setting.hpp"
+#include "experiment/taken_defaults.hpp"
 #include "experiment/text.hpp"
 #include "experiment/units.hpp"
 
@@ -53,6 +54,7 @@ class IncludeMerger {
     }
     if (included.kind == Document::Kind::kAbsent) return;
     included.files = merged_.files;
+    forget_taken_defaults(included);
     open_.push_back(file);
     add(included, file.parent_path());
     open_.pop_back();

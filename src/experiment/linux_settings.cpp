@@ -146,7 +146,7 @@ KernelRecipe read_recipe(const Layers& section, const Path& folder) {
   for (const Setting& layer : section.within("config").maps) {
     for (const Setting& option : layer.entries()) {
       if (!is_name(option.key(), "_")) option.fail("is no option of Linux's.\nWrite it like CONFIG_HZ_250.");
-      const std::string name = (option.key().starts_with("CONFIG_") ? "" : "CONFIG_") + option.key();
+      const std::string name = option_name(option.key());
       if (name == kBpfOption) option.fail("is not set by hand.\nUse host.linux.bpf.");
       if (option) recipe.config[name] = option.text();
     }

@@ -101,11 +101,19 @@ Setting Setting::child(Document& node, std::string_view name) const {
 }
 
 Setting Setting::or_default(std::string_view text) const {
-  return !*this || (node_->kind == Kind::kText && node_->text == text) ? rewrite(text) : *this;
+  if (!*this) {
+    rewrite(text);
+    node_->is_default = true;
+  }
+  if (node_->kind == Kind::kText && node_->text == text) node_->is_read = true;
+  return *this;
 }
 
 Setting Setting::or_map() const {
-  if (!*this) node_->kind = Kind::kMap;
+  if (!*this) {
+    node_->kind = Kind::kMap;
+    node_->is_default = true;
+  }
   return *this;
 }
 
@@ -114,6 +122,7 @@ Setting Setting::rewrite(std::string_view text) const {
   node_->text = text;
   node_->children.clear();
   node_->is_read = true;
+  node_->is_default = false;
   return *this;
 }
 

@@ -1,8 +1,9 @@
 // One value of the experiment file, with the place it came from, so that every complaint can name that place.
 //
 // Reading is also resolving: a default that is taken is written into the tree, which afterwards is the
-// resolved experiment.yaml. So a section's parser is the only code that knows its keys and defaults.
-// Every accessor throws InputError ("FILE:LINE: KEY ...") if the value is absent, malformed or out of range.
+// resolved experiment.yaml. So a section's parser is the only code that knows its keys and defaults. A
+// default stays marked as one: see taken_defaults.hpp. Every accessor throws InputError ("FILE:LINE: KEY
+// ...") if the value is absent, malformed or out of range.
 #pragma once
 
 #include <initializer_list>
@@ -77,6 +78,8 @@ class Setting {
     const std::string whole = text();
     const size_t dots = whole.find("..");
     if (dots == std::string::npos) return std::pair(read(), read());
+    if (whole.find("...") != std::string::npos)
+      fail("is {}, which has three dots.\nWrite a range with two, as in 1ms..5ms.", whole);
     rewrite(trim(std::string_view(whole).substr(0, dots)));
     const auto least = read();
     rewrite(trim(std::string_view(whole).substr(dots + 2)));

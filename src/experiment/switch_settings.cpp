@@ -248,14 +248,19 @@ void mark_by_default(const Setting& section, const Topology& topology, SwitchSet
     uint64_t threshold;
   };
   std::vector<Unmarked> ports;
+  std::vector<Setting> marking_by_code;
   for (const SwitchGroup& group : switch_groups(section, topology, true)) {
     uint64_t headroom = 0;
     for (const NodeId node : group.nodes)
       headroom = std::max(headroom, settings.headroom_total(topology, node));
     TierSettings& tier = settings.tiers[group.place];
     for (PortSettings& port : tier.ports) {
-      if (!group.keys_at(port.rate)["ecn"] && !(tier.own && tier.own->marks))
+      if (group.keys_at(port.rate)["ecn"]) continue;
+      if (tier.own && tier.own->marks) {
+        marking_by_code.push_back(group.keys.maps.back()["by_rate"][format_rate(port.rate)]);
+      } else {
         ports.push_back({&port, group.keys.maps.back(), threshold_for_dcqcn(tier, port, headroom)});
+      }
     }
   }
   // The tiers of one override share its entry, which gets the least.
@@ -267,6 +272,9 @@ void mark_by_default(const Setting& section, const Topology& topology, SwitchSet
     ecn["max"].or_default(fmt::format("{}B", 4 * threshold));
     ecn["probability"].or_default("0.2");
     port->ecn = read_ecn(ecn);
+  }
+  for (const Setting& layer : marking_by_code) {
+    if (!ports.empty() && !layer["ecn"] && !layer["ecn"]["min"]) layer["ecn"].or_default("off");
   }
 }
 

@@ -266,7 +266,7 @@ void add_unless_given(const Setting& switches, const TopologyFile::SwitchKey& im
   const auto given = [&](std::string_view key) { return tier[key] ? tier[key] : switches[key]; };
   if (given(implied.key) || (implied.key == "port_buffer" && given("shared_buffer").is_map())) return;
   switches.or_map();
-  tier.or_map()[implied.key].rewrite(implied.value);
+  tier.or_map()[implied.key].or_default(implied.value);
 }
 
 TopologySettings read_topology_file(const Setting& root, const Path& folder) {

@@ -173,6 +173,10 @@ std::string module_name(std::string name) {
   return name;
 }
 
+std::string option_name(const std::string& name) {
+  return (name.starts_with("CONFIG_") ? "" : "CONFIG_") + name;
+}
+
 BuiltKernel build_kernel(const KernelRecipe& recipe) {
   const KernelTree tree = build_tree(recipe);
   ModuleChooser modules(tree);

@@ -50,4 +50,7 @@ void require_parameter(const BuiltKernel& kernel, const std::string& module, con
 // As Linux spells a module's name.
 std::string module_name(std::string name);
 
+// As Linux spells an option of its build.
+std::string option_name(const std::string& name);
+
 }  // namespace slowlight

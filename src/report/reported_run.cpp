@@ -9,6 +9,7 @@
 #include "base/guest_paths.hpp"
 #include "base/percent_escape.hpp"
 #include "experiment/rdma_defaults.hpp"
+#include "experiment/taken_defaults.hpp"
 #include "experiment/units.hpp"
 #include "report/audit.hpp"
 #include "report/run_figures.hpp"
@@ -53,6 +54,7 @@ void note_versions(ReportedRun& run, const YAML::Node& description) {
 void identify(ReportedRun& run) {
   YAML::Node description = YAML::Load(read_file(run.folder / "experiment.yaml"));
   description.remove(kRdmaDefaultsKey);
+  description.remove(kTakenDefaultsKey);
   run.settings = settings_in(description);
   run.pieces = pieces_in(description);
   run.settings["model"] = std::to_string(run.summary.value("model", 1));

@@ -10,6 +10,7 @@ namespace slowlight {
 class UnbuiltKernels : public InputFiles {
  public:
   std::string answer(const std::string& question, const Lookup& lookup) override {
+    if (question.starts_with("parameter ")) return "";
     return question.starts_with("kernel ") ? encode(BuiltKernel{}) : lookup();
   }
 };

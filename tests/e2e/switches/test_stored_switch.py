@@ -4,8 +4,9 @@ import re
 import shutil
 
 import pytest
+import yaml
 
-from harness import program, slowlight, wait_until
+from harness import fat_tree, program, slowlight, wait_until
 from projects import ONE, project, run
 
 CODE = """#include "slowlight_switch.h"
@@ -95,3 +96,16 @@ def test_gdb_stops_at_its_bug(lab, file):
     (file.parent / "mine.c").write_text(code)
     output = run(file, lab.path / "out", *TWO_RACKS, status=1)
     assert re.search(r"SIGFPE.*mine.c:6.*\$1 = 9", under_gdb(output, "continue\nprint packets\n"), re.S)
+
+
+def test_a_resolved_file_gives_no_thresholds_to_switches_that_mark(lab):
+    code = """#include "slowlight_switch.h"\nconst struct switch_hooks hooks = {.marks = 1};\n"""
+    file = project(lab.path, "", files={"exp/mine.c": code}, topology=fat_tree(1, 2, 4),
+                   programs=[program("all", "rdma", "{index}", "{flows}")], host={"rdma": {}},
+                   traffic={"incast": {"senders": 7, "size": "1MB"}},
+                   switch={"shared_buffer": {"size": "9MB"}, "pfc": {"priorities": [0]},
+                           "tor": {"own": {"code": "mine.c"}}})
+    first = run(file, lab.path / "first")
+    resolved = first.path / "experiment.yaml"
+    assert not yaml.safe_load(resolved.read_text())["switch"]["tor"]["by_rate"]["100Gbps"]["ecn"]
+    assert run(resolved, lab.path / "again", "--set", "seed=1").digest == first.digest
