@@ -99,6 +99,16 @@ Bytes read_file(const Path& path) {
 
 void replace_file(const Path& path, ByteView bytes) { replace_by_draft(path, draft_of(path), bytes, 0); }
 
+void replace_private_file(const Path& path, ByteView bytes) {
+  const Path draft = draft_of(path);
+  fchmod(open_file(draft, O_WRONLY | O_CREAT).get(), 0600);  // some file systems have no modes
+  replace_by_draft(path, draft, bytes, 0);
+}
+
+bool is_closed_mode(uint64_t mode) {
+  return (mode & S_IROTH) == 0 || (S_ISDIR(mode) && (mode & S_IXOTH) == 0);
+}
+
 void replace_file_durably(const Path& path, ByteView bytes) {
   replace_by_draft(path, draft_of(path), bytes, O_DSYNC);
   sync_name(path);

@@ -26,6 +26,12 @@ Bytes read_file(const Path& path);
 // Readers see the old content or the new, never a part. Not durable across a power cut.
 void replace_file(const Path& path, ByteView bytes);
 
+// The same, and only its owner can ever read it.
+void replace_private_file(const Path& path, ByteView bytes);
+
+// Whether others may not read a file, or list and enter a folder, of this type and mode.
+bool is_closed_mode(uint64_t mode);
+
 // The same, and once it returns the new content survives a power cut.
 void replace_file_durably(const Path& path, ByteView bytes);
 

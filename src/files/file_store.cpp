@@ -1,5 +1,6 @@
 #include "files/file_store.hpp"
 
+#include "files/secrets.hpp"
 #include "files/transfer.hpp"
 
 namespace slowlight {
@@ -73,6 +74,23 @@ void FileStore::on_fresh(std::function<void(const Path&)> tell) {
   pinner_.on_fresh(std::move(tell));
 }
 
+void FileStore::guard_results(const Path& output, const Pins& asked) {
+  const std::lock_guard lock(mutex_);
+  results_ = {output};
+  if (const Path above = fs::canonical(output).parent_path();
+      exists(above / kSweepTable) && exists(above / "lock"))
+    results_.push_back(above);
+  for (const Pin& pin : asked) {
+    if (private_mode(pin) != 0) close_results_like(pin);
+  }
+}
+
+void FileStore::close_results_like(const Pin& pin) const {
+  if (results_.empty()) return;
+  const mode_t mode = pinner_.mode_for_results(pin);
+  for (const Path& folder : results_) close_as(mode, pinner_.real_path(pin.path), folder);
+}
+
 std::vector<std::string> FileStore::pin_reserve(const std::vector<Path>& ways, uint64_t bytes_max) {
   const std::lock_guard lock(mutex_);
   return pinner_.pin_reserve(ways, bytes_max);
@@ -128,7 +146,11 @@ Bytes FileStore::answer(ByteView question) {
   // A pin that a guest asks for is committed with its epoch even if the launch made it, so that the manifests
   // say what the run read.
   const Pin& answer = pin(asked.kind, asked.path);
-  if (asked_.insert(&answer).second) newly_asked_.push_back(answer);
+  if (!asked_.contains(&answer)) {
+    close_results_like(answer);
+    asked_.insert(&answer);
+    newly_asked_.push_back(answer);
+  }
   return encode(answer);
 }
 

@@ -21,6 +21,11 @@ class FileStore {
   // rest is as for Pinner::stand_for.
   void take_over(const Path& blob_folder, Survey earlier);
 
+  // A run's records have the name, size and hash of all that guests use, and its results follow from that. So
+  // before a guest is told of a private file or folder, `output` and its sweep's folder are closed as that
+  // is. Guests have already `asked` for some.
+  void guard_results(const Path& output, const Pins& asked = {});
+
   // As Pinner's.
   void on_fresh(std::function<void(const Path&)> tell);
   std::vector<std::string> pin_reserve(const std::vector<Path>& ways, uint64_t bytes_max);
@@ -65,6 +70,7 @@ class FileStore {
  private:
   const Pin& pin(FileQuestion question, const std::string& path);
   Bytes piece(BlobId blob, uint32_t index);
+  void close_results_like(const Pin& pin) const;
 
   const BlobFolder blobs_;
   const std::shared_ptr<Originals> originals_;
@@ -75,6 +81,7 @@ class FileStore {
   size_t piece_bytes_ = 0;
   std::set<const Pin*> asked_;
   Pins newly_asked_;
+  std::vector<Path> results_;
 };
 
 }  // namespace slowlight

@@ -233,6 +233,16 @@ mode_t Pinner::mode_for_copy(const Pin& pin) const {
   return mode;
 }
 
+// The bundled guests are no secret, wherever they are installed.
+mode_t Pinner::mode_for_results(const Pin& pin) const {
+  const Path real = visibility_.real_path(pin.path);
+  if (pin.kind == EntryKind::kMissing || !visibility_.is_asked_for(real) || !visibility_.is_data(real) ||
+      policy_.bundled.contains(pin.path))
+    return 0644;
+  if (originals_.entry(real).exists()) return mode_for_copy(pin);
+  return private_mode(pin) != 0 ? 0600 : 0644;
+}
+
 bool Pinner::substitute(const std::string& path, ByteView bytes) {
   const Pin& file = resolve(path);
   if (!is_file(file)) return false;

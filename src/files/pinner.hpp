@@ -59,6 +59,9 @@ class Pinner {
 
   mode_t mode_for_copy(const Pin& pin) const;
 
+  // Who may read the results of a run whose guests got this answer.
+  mode_t mode_for_results(const Pin& pin) const;
+
   void forget(const Pin& pin) {
     (pin.question == FileQuestion::kEntry ? entries_ : contents_).erase(pin.path);
   }

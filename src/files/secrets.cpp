@@ -202,7 +202,10 @@ mode_t mode_for_copy(const Path& original, const Path& place) {
 bool is_open_to_all(const Path& file) { return (mode_behind_links(file, "/") & S_IROTH) != 0; }
 
 void close_like(const Path& original, const Path& folder) {
-  const mode_t mode = mode_behind_links(original, folder);
+  close_as(mode_behind_links(original, folder), original, folder);
+}
+
+void close_as(mode_t mode, const Path& original, const Path& folder) {
   if ((mode & S_IROTH) != 0) return;
   const struct stat status = status_of(fs::canonical(folder));
   const bool has_group_of_copies = (status.st_mode & S_ISGID) != 0 || status.st_gid == getegid();

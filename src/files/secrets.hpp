@@ -43,4 +43,7 @@ bool is_open_to_all(const Path& file);
 // nobody. Throws InputError.
 void close_like(const Path& original, const Path& folder);
 
+// The same, where `mode` says who could.
+void close_as(mode_t mode, const Path& original, const Path& folder);
+
 }  // namespace slowlight

@@ -276,9 +276,9 @@ bool Visibility::is_users(const Path& path, mode_t mode) const {
   const Path folder = path.parent_path();
   const auto is_around = [&](const Path& part) { return is_within(path, part.parent_path()); };
   if (is_within(path, experiment_folder_)) return true;
-  return is_data(path) && folder.has_filename() && !is_private(folder) && !is_within(path, "/etc") &&
-         !is_within(path, "/run") && !is_machines_state(path) && !has_secret_name(path) &&
-         (mode & S_IROTH) != 0 && std::ranges::none_of(installed_, is_around);
+  return (is_data(path) || (mode & S_IROTH) == 0) && folder.has_filename() && !is_private(folder) &&
+         !is_within(path, "/etc") && !is_within(path, "/run") && !is_machines_state(path) &&
+         std::ranges::none_of(installed_, is_around);
 }
 
 // The group's rights are left out where a copy would get another group.

@@ -66,8 +66,8 @@ class Visibility {
   // Whether it is this user's file, and none of the system's software or of a program's installation.
   bool is_data(const Path& path) const;
 
-  // Whether a program that names it outright can only mean this very file: it is data, and lies neither where
-  // each host has its own, nor among the user's secrets and private files, nor in a program's installation.
+  // Whether a program that names it outright can only mean this very file: it is data or private, and lies
+  // neither where each host has its own, nor in a program's installation.
   bool is_users(const Path& path, mode_t mode) const;
 
   // The mode that guests see, if it is data that not all may read. Else 0.

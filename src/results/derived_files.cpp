@@ -150,6 +150,7 @@ void DerivedFiles::resize(const std::string& name, uint64_t bytes) {
 
 void DerivedFiles::set_mode(const std::string& name, mode_t mode) {
   S_ISDIR(mode) ? make_folder(name) : append(name, {});
+  if (is_closed_mode(mode)) has_closed_ = true;
   const mode_t kept = (mode & 0755) | (S_ISDIR(mode) ? S_IRWXU : S_IRUSR | S_IWUSR);
   const Path path = folder_ / name;
   struct stat status {};
@@ -236,7 +237,7 @@ void DerivedFiles::write_list() const {
   for (const auto& [name, entry] : entries_)
     rows +=
         fmt::format("{},{},{:016x}\n", percent_escaped(name), entry.stamp.bytes, checksum_of(name, entry));
-  replace_file(folder_ / kFileListName, rows);
+  (has_closed_ ? replace_private_file : replace_file)(folder_ / kFileListName, rows);
 }
 
 // A failure may be that of another's file, and is told only once. Each file's own sync then has the answer.

@@ -9,6 +9,7 @@
 #include <sys/stat.h>
 #include <xxhash.h>
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -83,7 +84,8 @@ class DerivedFiles {
   uint64_t checksum_of(const std::string& name, const Entry& entry) const;
 
   Path folder_;
-  Fd file_system_;    // open from the start, since syncfs() tells of the errors that came after that
+  Fd file_system_;  // open from the start, since syncfs() tells of the errors that came after that
+  std::atomic<bool> has_closed_ = false;  // file or folder, of which the list would tell
   std::mutex mutex_;  // guards what follows while files change, but not what an entry holds
   Entries entries_;
   std::map<std::string, bool> unlisted_;  // true for a folder, false for a link

@@ -24,6 +24,14 @@ std::string name_of(HostId host, const std::string& path) {
   return name.substr(0, name.size() - 1);
 }
 
+bool is_about_folder(const FileOp& op) {
+  return op.kind == FileOp::Kind::kFolder || (op.kind == FileOp::Kind::kMode && S_ISDIR(op.offset));
+}
+
+std::string name_of(const FileOp& op) {
+  return is_about_folder(op) && op.path.empty() ? fmt::format("h{}", op.host) : name_of(op.host, op.path);
+}
+
 // A guest's link may lead anywhere, and no honest operation goes through one.
 void refuse_links(const Path& root, const std::string& name, bool may_be_one) {
   const std::string path = fmt::format("{}/{}{}", root.native(), name, may_be_one ? "" : "/");
@@ -76,8 +84,7 @@ void apply_below(DerivedFiles& files, const std::string& prefix, std::span<const
   const Path root = files.folder() / prefix;
   while (!ops.empty()) {
     const FileOp& op = ops.front();
-    const bool is_whole = op.kind == FileOp::Kind::kFolder && op.path.empty();
-    const std::string name = is_whole ? fmt::format("h{}", op.host) : name_of(op.host, op.path);
+    const std::string name = name_of(op);
     refuse_links(root, name, op.kind == FileOp::Kind::kRemove || op.kind == FileOp::Kind::kRename);
     size_t count = 1;
     if (is_write(op)) {
@@ -125,11 +132,8 @@ HostFolders::HostFolders(DerivedFiles& files, size_t hosts) : files_(files), hos
 
 void WrittenNames::add(const Segment& epoch) {
   for (const FileOp& op : epoch.file_ops) {
-    const bool is_folder =
-        op.kind == FileOp::Kind::kFolder || (op.kind == FileOp::Kind::kMode && S_ISDIR(op.offset));
-    const std::string name =
-        is_folder && op.path.empty() ? fmt::format("h{}", op.host) : name_of(op.host, op.path);
-    names_[name] |= !is_folder;
+    const std::string name = name_of(op);
+    names_[name] |= !is_about_folder(op);
     if (op.kind != FileOp::Kind::kRename && op.kind != FileOp::Kind::kRemove) {
       present_.insert(name);
       continue;

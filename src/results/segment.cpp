@@ -36,19 +36,25 @@ Bytes header_for(int format, ByteView frame, bool is_private) {
                      is_private ? kPrivateEnding : "\n");
 }
 
-// A closed file's or folder's mode comes before the writes to it, in each epoch that has any.
+// A closed file's or folder's mode is among the changes of each epoch that writes to it or names what it
+// holds.
 bool writes_private_bytes(std::span<const FileOp> ops) {
   std::set<std::pair<HostId, std::string_view>> all_closed;
   for (const FileOp& op : ops) {
-    if (op.kind == FileOp::Kind::kMode && (op.offset & (S_ISDIR(op.offset) ? S_IXOTH : S_IROTH)) == 0)
-      all_closed.emplace(op.host, op.path);
-    if (all_closed.empty() || op.kind > FileOp::Kind::kAppend) continue;
-    for (std::string_view path = op.path;; path = path.substr(0, path.rfind('/'))) {
-      if (all_closed.contains({op.host, path})) return true;
-      if (path.find('/') == path.npos) break;
-    }
+    if (op.kind == FileOp::Kind::kMode && is_closed_mode(op.offset)) all_closed.emplace(op.host, op.path);
   }
-  return false;
+  const auto lies_in_closed = [&](HostId host, std::string_view path) {
+    while (!path.empty()) {
+      path = path.substr(0, path.find('/') == path.npos ? 0 : path.rfind('/'));
+      if (all_closed.contains({host, path})) return true;
+    }
+    return false;
+  };
+  return !all_closed.empty() && std::ranges::any_of(ops, [&](const FileOp& op) {
+    return (op.kind <= FileOp::Kind::kAppend && all_closed.contains({op.host, op.path})) ||
+           lies_in_closed(op.host, op.path) ||
+           (op.kind == FileOp::Kind::kRename && lies_in_closed(op.host, op.data));
+  });
 }
 
 template <class T>

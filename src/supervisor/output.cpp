@@ -51,7 +51,9 @@ std::optional<HostOutput::Problem> HostOutput::read(ByteView journal, VirtualTim
                            record.time, std::string(path)});
       continue;
     }
-    if (!stays_inside(path) || (record.kind == Kind::kRename && !stays_inside(data))) return damaged();
+    const bool is_own_folders = record.kind == Kind::kMode && path.empty() && S_ISDIR(record.offset);
+    if (!(is_own_folders || stays_inside(path)) || (record.kind == Kind::kRename && !stays_inside(data)))
+      return damaged();
 
     if (std::exchange(last_write_, record.time) != record.time) bytes_at_last_write_ = 0;
     if (contract::names_a_stream(path) || (context.traffic && path == kCompletionsFile))

@@ -171,12 +171,14 @@ Path PackedFiles::write(const Path& root) {
     create_directories(file.pin.kind == EntryKind::kFolder ? folders.emplace_back(place)
                                                            : place.parent_path());
     if (file.pin.kind == EntryKind::kLink || file.pin.kind == EntryKind::kFolder) continue;
-    replace_file(place, bytes_of(file));
+    const Bytes bytes = bytes_of(file);
+    if (file.known == Known::kAll) close_like(file.copy, root);
+    replace_file(place, bytes);
     if (file.known < Known::kText) resize_file(place, file.pin.size);
+    const mode_t usual = file.pin.kind == EntryKind::kProgram ? 0755 : 0644;
     const mode_t mode =
-        file.known < Known::kText ? 0644 : mode_for_copy(canonical(file.copy), place.parent_path());
-    permissions(place, static_cast<fs::perms>(file.pin.kind == EntryKind::kProgram ? mode | (mode & 0444) >> 2
-                                                                                   : mode));
+        file.known == Known::kText ? mode_for_copy(canonical(file.copy), place.parent_path()) : usual;
+    permissions(place, static_cast<fs::perms>(mode));
   }
   for (const auto& [path, file] : files_) {
     const Path place = place_of(path);
@@ -189,6 +191,9 @@ Path PackedFiles::write(const Path& root) {
   }
   for (const Path& folder : folders) {
     if (is_empty(folder)) replace_file(folder / kEmptyFolderMarker, "");
+  }
+  for (const auto& [path, mode] : private_modes_) {
+    if (files_.contains(path)) permissions(place_of(path), static_cast<fs::perms>(mode));
   }
   return home;
 }
@@ -349,6 +354,7 @@ void PackedFiles::add_pin(const StoredInputs& run, const Pin& pin) {
                                (is_within(path, folder_) || is_within_any(path, run.inputs.experiment.show));
   if (!is_shown_folder && !is_file(pin)) return;
   if (belongs(run, pin)) {
+    if (private_mode(pin) != 0) private_modes_[packed_name(path)] = private_mode(pin);
     keep(packed_name(path),
          {pin.blob ? Known::kAll : Known::kSize, run.blob_folder / pin.blob.name().data(), pin});
   } else if (!is_software(path)) {

@@ -75,7 +75,8 @@ class PackedFiles {
   std::set<Path> ways_down_;   // the folder and those above it, as far as settings or guests name them
   std::vector<Path> used_;     // by the guests of the run that is being added, by these absolute paths
   std::map<Path, File> files_;
-  std::map<Path, File> texts_;  // by the names that settings give them
+  std::map<Path, mode_t> private_modes_;  // of those, as guests saw them
+  std::map<Path, File> texts_;            // by the names that settings give them
 };
 
 }  // namespace slowlight

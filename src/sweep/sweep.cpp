@@ -226,7 +226,7 @@ class Sweep {
     for (size_t index = 0; index < sweep_.count; ++index) {
       Combination run = sweep_.at(index);
       LoadedExperiment loaded = files_->load(run);
-      for (const Path& file : loaded.sources_of_texts()) {
+      for (const Path& file : loaded.sources()) {
         if (sources.insert(file).second) close_like(file, output_);
       }
       if (seed_key < run.values.size() && !run.values[seed_key].empty()) {

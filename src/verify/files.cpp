@@ -29,6 +29,8 @@ std::string unescaped(std::string_view text) {
 }  // namespace
 
 std::string check_files(const Record& record) {
+  if (access((record.folder / "files.csv").c_str(), R_OK) != 0 && errno == EACCES)
+    throw Closed("this user may not read files.csv, since a program wrote a private file");
   std::vector<Bytes> lines;
   uint64_t bytes = 0;
   TableReader list(record.folder / "files.csv", "path,bytes,xxh64");

@@ -123,6 +123,7 @@ std::vector<Path> LoadedExperiment::sources_of_texts() const {
 std::vector<Path> LoadedExperiment::sources() const {
   std::vector<Path> all = sources_of_texts();
   all.insert(all.end(), files.begin(), files.end());
+  if (!stored) all.emplace_back(experiment.folder);
   return all;
 }
 

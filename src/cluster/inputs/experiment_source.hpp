@@ -25,8 +25,8 @@ struct LoadedExperiment {
   std::vector<Path> files;                            // see ExperimentSource::files()
   std::map<std::string, Path> stored_texts;           // by question: the file of a stored run that gave it
 
-  // The files from which the texts among the answers came; and those with the experiment's own. What is made
-  // of them is for their readers alone.
+  // The files from which the texts among the answers came; and those with the experiment's own, and its
+  // folder. What is made of them is for their readers alone.
   std::vector<Path> sources_of_texts() const;
   std::vector<Path> sources() const;
 

@@ -45,6 +45,7 @@ History RunContents::create(LoadedExperiment loaded) {
   hidden.push_back(path_);
   policy_ = inputs_.policy = loaded.policy(std::move(hidden));
   files_ = loaded.open_files(inputs_.policy, path_ / kLedgerFolder / kBlobFolder, notify_);
+  files_->guard_results(path_);
   inputs_.experiment = std::move(loaded.experiment);
   inputs_.description = to_yaml(inputs_.experiment, hash_programs(loaded.program_hashes));
   History history{.run = {random_word(), path_, inputs_.policy.launch_ns, encode_inputs(inputs_),
@@ -121,6 +122,9 @@ void RunContents::open(History& history, std::span<ReadableDisk* const> workers,
                     job.takes_over ? std::optional(view_of_files()) : std::nullopt),
       today ? today->originals : nullptr, load_reserve(folder_.ledger(), run_));
   files_->on_fresh(warner_of_fresh_files(notify_));
+  Pins asked;
+  history.epochs.add_pins_to(asked);
+  files_->guard_results(path_, asked);
   bool is_lacking = false;
   try {
     files_->recover_blobs([&](BlobId blob) {

@@ -57,7 +57,7 @@ void lose_place(Node& node) {
 void journal_change(const Node& node, JournalRecord::Kind kind, uint64_t offset, std::string_view bytes) {
   with_path_buffer(node, {}, [&](std::span<char> buffer) {
     const std::string_view relative = output_path(node, buffer);
-    if (!relative.empty()) link::journal(kind, relative, offset, bytes);
+    if (!relative.empty() || kind == JournalRecord::Kind::kMode) link::journal(kind, relative, offset, bytes);
     if (kind <= JournalRecord::Kind::kAppend && relative == kCompletionsFile) take_reports(bytes);
   });
 }
@@ -267,7 +267,7 @@ void Node::report_withheld(bool is_whole) const {
 }
 
 void Node::record_modes(bool is_new) const {
-  for (const Node* at = this; at->zone == Zone::kWorking && at->parent != nullptr; at = at->parent) {
+  for (const Node* at = this; at != nullptr && at->zone == Zone::kWorking; at = at->parent) {
     const bool is_folder = at->type == NodeType::kFolder;
     if (!is_folder && (at->type != NodeType::kFile || at->from_launcher)) continue;
     if (at->permissions == (is_folder ? 0755 : 0644) && !(is_new && at == this)) continue;

@@ -108,4 +108,5 @@ def test_a_moved_project(open_lab, move, seed):
     def readable(text):
         search = ["grep", "-rlsF", "--devices=skip", text, open_lab.path]
         return subprocess.run(search, capture_output=True, text=True, **as_user(NOBODY)).stdout
-    assert readable("cksum") and not readable(SECRET[1:])
+    (open_lab.path / "sample").write_text("anyone may read this")
+    assert readable("anyone may read this") and not readable(SECRET[1:])

@@ -142,6 +142,7 @@ def test_a_colleague_reports_a_run_whose_input_is_closed_and_is_told_why_it_does
     file = project(shared, "cat secret", files={"exp/secret": "text"})
     (shared / "exp/secret").chmod(0o600)
     run(file, shared / "out")
+    (shared / "out").chmod(0o755)
 
     def colleague(command):
         return subprocess.run(["./slowlight", *command.split()], cwd=shared, capture_output=True, text=True,

@@ -1,0 +1,83 @@
+"""Others learn nothing of a private file or folder from results or packs: no text, name or hash."""
+import shutil
+import subprocess
+
+import pytest
+import zstandard
+
+from harness import slowlight
+from projects import NOBODY, ONE, as_user, needs_root, project, run
+
+pytestmark = needs_root
+MAGIC = b"\x28\xb5\x2f\xfd"
+
+
+def what_others_see(folder):
+    found = subprocess.run(["find", folder], capture_output=True, **as_user(NOBODY)).stdout
+    texts = [found]
+    for path in found.splitlines():
+        texts.append(subprocess.run(["cat", path], capture_output=True, **as_user(NOBODY)).stdout)
+        for frame in texts[-1].split(MAGIC)[1:]:
+            texts.append(zstandard.ZstdDecompressor().decompressobj().decompress(MAGIC + frame))
+    return b"".join(texts)
+
+
+def with_closed(shared, script, closed, mode=0o700, **settings):
+    file = project(shared, script, files={"exp/data/HUSH": "HUSH", "far/data/HUSH": "HUSH"}, **settings)
+    (shared / closed).chmod(mode)
+    return file
+
+
+@pytest.mark.parametrize("script, closed, mode, show", [
+    ("cat data/* >/dev/null", "exp/data", 0o700, []), ("cat data/* >/dev/null", "exp/data", 0o711, []),
+    ("cat data/*", "exp/data/HUSH", 0o600, []), ("cat ../far/data/*", "far", 0o700, ["../far/data"])])
+def test_a_run_and_its_sweep_and_pack_are_closed_like_what_they_read(shared, script, closed, mode, show):
+    file = with_closed(shared, script, closed, mode, show=show)
+    run(file, shared / "out")
+    slowlight("sweep", file, "--vary", "seed=1", "-o", shared / "sweep", *ONE)
+    slowlight("pack", shared / "sweep", "-o", shared / "pack")
+    slowlight("sweep", shared / "pack", "-o", shared / "again", *ONE)
+    for name in "out", "sweep", "pack", "again":
+        assert b"HUSH" not in what_others_see(shared / name), name
+
+
+def test_a_folder_that_is_rebuilt_is_closed_again(shared):
+    output = run(with_closed(shared, "cat data/*", "exp/data"), shared / "out")
+    output.path.chmod(0o755)
+    (output.path / "summary.json").unlink()
+    slowlight("resume", output.path)
+    assert b"HUSH" not in what_others_see(output.path)
+
+
+def test_a_closed_working_folder_closes_the_results(shared):
+    file = with_closed(shared, "echo more >>data/H*", "exp", folder="exp")
+    outside = shutil.move(file, shared)
+    run(outside, shared / "out")
+    assert b"HUSH" not in what_others_see(shared / "out")
+
+
+@pytest.mark.parametrize("script", ["chmod 700 .; echo ${a}SH >file", "mkdir -m 700 own; : >own/${a}SH",
+                                    "mkdir -m 700 own; echo >own/${a}SH"])
+def test_what_a_program_closes_is_in_no_open_record(shared, script):
+    output = run(project(shared, f"a=HU; {script}"), shared / "out")
+    seen = what_others_see(output.path)
+    assert b"HUSH" not in seen and b"complete" in seen
+    slowlight("verify", output.path)
+    assert "not checked" in subprocess.run(["./slowlight", "verify", "out"], cwd=shared, text=True,
+                                           capture_output=True, **as_user(NOBODY)).stdout
+
+
+def test_a_pack_has_the_modes_that_programs_saw(shared):
+    file = with_closed(shared, "ls -l data; cat data/*", "exp/data/HUSH", 0o400)
+    (shared / "exp/data").chmod(0o750)
+    slowlight("sweep", file, "--vary", "seed=1", "-o", shared / "sweep", *ONE)
+    slowlight("pack", shared / "sweep", "-o", shared / "pack")
+    assert [path.stat().st_mode & 0o777 for path in sorted(shared.glob("pack/files/data*"))] == [0o750]
+    assert (shared / "pack/files/data/HUSH").stat().st_mode & 0o777 == 0o400
+
+
+@pytest.mark.parametrize("name, mode", [("window.conf", 0o600), (".env", 0o644)])
+def test_a_private_file_that_is_not_shown_is_not_taken_for_missing(shared, name, mode):
+    file = project(shared, f"cat {shared}/far/{name} || echo default", files={f"far/{name}": "64"})
+    (shared / "far" / name).chmod(mode)
+    assert f"{name}, which exists" in slowlight("run", file, "-o", shared / "out", *ONE, status=1).stderr
