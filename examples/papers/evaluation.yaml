@@ -1,5 +1,5 @@
 # A paper's evaluation: your UDP transport against five others, in five scenarios.
-#   slowlight sweep examples/papers/evaluation.yaml --set vars.mine=$PWD/my-transport --vary seed=1..5
+#   slowlight sweep examples/papers/evaluation.yaml --set "vars.mine=$PWD/my-transport" --vary seed=1..5
 # Without the --set, yours is guests/minimal.c, which has no congestion control.
 stop: 200ms
 

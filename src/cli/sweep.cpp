@@ -32,7 +32,8 @@ int run_again(const Options& options, std::optional<LaunchWatch>& watch) {
   if (!options.varied.empty() || !options.experiment.overrides.empty())
     throw InputError(
         "a sweep's folder runs again as it was. For --set or --vary, name an experiment's file.");
-  const Path output = options.output.empty() ? Path(folder.stem().concat("-again.sweep")) : options.output;
+  const Path place = is_within(fs::current_path(), folder) ? folder.parent_path() : Path();
+  const Path output = options.output.empty() ? place / folder.stem().concat("-again.sweep") : options.output;
   if (is_within(weakly_canonical(absolute(output)), folder))
     throw InputError("-o {} is in the folder that is to run again. Choose another.", output.string());
   const Combinations runs = stored.combinations();

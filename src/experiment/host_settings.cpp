@@ -7,6 +7,7 @@
 #include "contract/ipv6.hpp"
 #include "contract/kernel_config.hpp"
 #include "experiment/host_times.hpp"
+#include "experiment/limits.hpp"
 #include "experiment/units.hpp"
 
 namespace slowlight {
@@ -268,9 +269,16 @@ void check_override(const Setting& entry) {
 std::map<std::vector<size_t>, std::vector<HostId>> group_hosts(const std::vector<Setting>& layers,
                                                                uint32_t count) {
   std::vector<std::vector<size_t>> applying(count, {0});
+  uint64_t pairs = 0;
   for (size_t layer = 1; layer < layers.size(); ++layer) {
     check_override(layers[layer]);
-    for (const HostId host : layers[layer]["hosts"].hosts(count)) applying[host].push_back(layer);
+    const std::vector<HostId> hosts = layers[layer]["hosts"].hosts(count);
+    if ((pairs += hosts.size()) > kOverriddenHostsMax) {
+      layers[layer]["hosts"].fail(
+          "brings the hosts that overrides name, summed, past the limit of {}.\nJoin some.",
+          kOverriddenHostsMax);
+    }
+    for (const HostId host : hosts) applying[host].push_back(layer);
   }
   std::map<std::vector<size_t>, std::vector<HostId>> groups;
   for (HostId host = 0; host < count; ++host) groups[applying[host]].push_back(host);

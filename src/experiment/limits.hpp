@@ -20,6 +20,7 @@ inline constexpr uint64_t kLaunchesMax = 10'000'000;  // programs, counted on ea
 
 inline constexpr uint32_t kSwitchesMax = 32'768;
 inline constexpr uint32_t kSwitchOverridesMax = 1'000;
+inline constexpr uint64_t kOverriddenHostsMax = 16'000'000;  // summed over host.overrides
 inline constexpr uint32_t kCablesMax = 1'000'000;
 inline constexpr uint32_t kSwitchPortsMax = 8'192;
 inline constexpr uint64_t kGraphRoutesMax = 64'000'000;  // switches × racks: 4 bytes each, on every worker

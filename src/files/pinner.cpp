@@ -318,7 +318,7 @@ Pinner::Listing Pinner::list(const Path& path) const {
         names.emplace(name, EntryKind::kFolder);
     }
   Listing listing;
-  if (is_cut || (lacks_folder && names.empty()))
+  if (is_cut || (lacks_folder && names.empty() && !visibility_.is_under_hide(folder)))
     listing.mark = is_passage ? contract::kWithheldMark : kPartialMark;
   for (const auto& [name, kind] : names) listing.bytes += static_cast<char>(kind) + name + '\0';
   return listing;

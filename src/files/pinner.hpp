@@ -97,7 +97,7 @@ class Pinner {
   void pin_listings();
   void pin_program(const std::string& path, const std::vector<std::string>& library_folders);
   void survey_below(const Path& top, std::vector<Path>& listed);
-  void pin_withheld(const Path& real);
+  void pin_unlisted(const Path& real);
   void hash_contents(const std::vector<Path>& paths);
   void survey_ways();
   void survey_software();

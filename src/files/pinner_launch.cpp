@@ -150,7 +150,10 @@ void Pinner::survey_below(const Path& top, std::vector<Path>& listed) {
           const bool is_large = S_ISREG(status.st_mode) && status.st_size > kSurveyedFileBytesMax;
           if (is_large ? !visibility_.could_list(path) : visibility_.sight(path, status) != Sight::kListed) {
             originals_.note_unlisted(path);
-            if (earlier_.empty() && visibility_.sight(path, status) == Sight::kWithheld) pin_withheld(path);
+            const bool is_special =
+                !S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode) && !S_ISLNK(status.st_mode);
+            if (earlier_.empty() && (is_special || visibility_.sight(path, status) != Sight::kHidden))
+              pin_unlisted(path);
             return;
           }
           if (S_ISDIR(status.st_mode)) folders.push_back(path);
@@ -161,8 +164,8 @@ void Pinner::survey_below(const Path& top, std::vector<Path>& listed) {
   }
 }
 
-// No listing holds it, so a machine that lacks the project would take it for missing.
-void Pinner::pin_withheld(const Path& real) {
+// No listing holds it, so a machine that lacks the project could not tell what guests get there.
+void Pinner::pin_unlisted(const Path& real) {
   const Path& own = visibility_.experiment_folder();
   // The run's record would name what a closed folder holds.
   if ((slowlight::mode_for_copy(own, blobs_.folder()) &

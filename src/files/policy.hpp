@@ -18,6 +18,9 @@ inline constexpr const char* kReplayMarker = ".slowlight-replay";
 // Marks a folder that `report` made for its figures, likewise.
 inline constexpr const char* kFiguresMarker = ".slowlight-figures";
 
+// Marks a pack, likewise.
+inline constexpr const char* kPackMarker = ".slowlight-pack";
+
 // Keeps a pack's empty folder in git. Guests do not see it.
 inline constexpr const char* kEmptyFolderMarker = ".slowlight-keep";
 

@@ -107,7 +107,6 @@ Visibility::Visibility(const FilePolicy& policy, Originals& originals, Pinned pi
     to_miss_.push_back(follow(path.parent_path()).path / path.filename());
   if (!to_miss_.empty()) {
     wanted_ = shown_;
-    wanted_.insert(wanted_.end(), named_.begin(), named_.end());
     wanted_.insert(wanted_.end(), policy.shown.begin(), policy.shown.end());
     wanted_.insert(wanted_.end(), policy.programs.begin(), policy.programs.end());
   }
@@ -228,7 +227,8 @@ bool Visibility::is_secret(const Path& path, const struct stat& status) const {
   if (has_secret_name(path)) return true;
   if (S_ISDIR(status.st_mode)) {
     const auto held = [&](const char* name) { return held_at_launch(path, name); };
-    return held(kReplayMarker) || held(kFiguresMarker) || (held(kSweepTable) && held("lock")) ||
+    return held(kReplayMarker) || held(kFiguresMarker) || held(kPackMarker) ||
+           (held(kSweepTable) && held("lock")) ||
            (held("committed") && held("committed/lock")) ||  // all that a standby's has at first
            (held("summary.json") && (held("experiment.yaml") || held("epochs.csv")));
   }
@@ -298,11 +298,36 @@ bool Visibility::is_passage(const Path& folder) const {
   return !is_within_any(folder, shown_) && !is_software(folder);
 }
 
+// A folder around the experiment's covers only what programs were not given, so an argument counts there, and
+// so does the system's software.
+bool Visibility::is_covered(const Path& path, bool counts_arguments) const {
+  return std::ranges::any_of(to_miss_, [&](const Path& hidden) {
+    if (!is_within(path, hidden)) return false;
+    const auto spares_it = [&](const Path& place) {
+      return place != hidden && is_within(place, hidden) &&
+             (is_within(path, place) || is_within(place, path));
+    };
+    if (std::ranges::any_of(counts_arguments ? wanted_ : shown_, spares_it)) return false;
+    if (!is_within(experiment_folder_, hidden)) return true;
+    return !(hidden.parent_path() == "/" && is_software(path)) &&
+           !(counts_arguments && std::ranges::any_of(named_, spares_it));
+  });
+}
+
+bool Visibility::is_under_hide(const Path& folder) const { return is_within_any(folder, to_miss_); }
+
+std::vector<Path> Visibility::places() const {
+  std::vector<Path> places = shown_;
+  places.insert(places.end(), named_.begin(), named_.end());
+  places.insert(places.end(), to_miss_.begin(), to_miss_.end());
+  return places;
+}
+
 // Nothing where it depends on what lies there.
 std::optional<Sight> Visibility::sight_by_place(const Path& path) const {
   if (is_within_any(path, hidden_) || is_within(path, "/proc") || is_within(path, "/sys"))
     return Sight::kHidden;
-  if (must_be_missed(path, to_miss_, wanted_)) return Sight::kHidden;
+  if (must_be_missed(path)) return Sight::kHidden;
   if (path.parent_path() == experiment_folder_ && is_result(path.filename()) && !leads_to_any(path, shown_))
     return Sight::kWithheld;
   if (path.filename() == kEmptyFolderMarker) return Sight::kHidden;
@@ -325,8 +350,7 @@ bool Visibility::could_show(const Path& path) const {
 
 bool Visibility::could_withhold(const Path& path) const {
   const std::optional<Sight> sight = sight_by_place(path);
-  return is_data(path) && !is_machines_state(path) && !is_passing(path) &&
-         !must_be_missed(path, to_miss_, shown_) &&
+  return is_data(path) && !is_machines_state(path) && !is_passing(path) && !is_covered(path, false) &&
          (!sight || (sight == Sight::kWithheld && is_asked_for(path)));
 }
 
@@ -343,7 +367,7 @@ Sight Visibility::sight(const Path& path, const struct stat& status) const {
   if (const auto sight = sight_by_place(path)) return *sight;
   if (is_state(path, status)) return Sight::kHidden;
   if (!leads_to_any(path, shown_) && is_secret(path, status))
-    return must_be_missed(path, to_miss_, shown_) ? Sight::kHidden : Sight::kWithheld;
+    return is_covered(path, false) ? Sight::kHidden : Sight::kWithheld;
   if (is_asked_for(path)) return is_passing(path) ? Sight::kReachable : Sight::kListed;
   if (is_software(path))
     return (status.st_mode & S_IROTH) != 0 || leads_to_any(path, shown_) ? Sight::kListed : Sight::kWithheld;
@@ -358,15 +382,6 @@ Sight Visibility::sight(const Path& path, const struct stat& status) const {
   const bool is_program = nature == Nature::kBinary || (nature == Nature::kScript && is_executable) ||
                           (may_have_been && !is_machines_state(path));
   return is_program ? Sight::kReachable : Sight::kWithheld;
-}
-
-bool must_be_missed(const Path& path, const std::vector<Path>& to_miss, const std::vector<Path>& wanted) {
-  return std::ranges::any_of(to_miss, [&](const Path& hidden) {
-    return is_within(path, hidden) && std::ranges::none_of(wanted, [&](const Path& place) {
-             return place != hidden && is_within(place, hidden) &&
-                    (is_within(path, place) || is_within(place, path));
-           });
-  });
 }
 
 std::vector<Path> installation_of(const Path& folder) {

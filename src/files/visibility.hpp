@@ -48,6 +48,15 @@ class Visibility {
   // Whether listings hold an entry there, for all that its name says.
   bool could_list(const Path& path) const;
 
+  // Whether `hide` covers it.
+  bool must_be_missed(const Path& path) const { return is_covered(path, true); }
+
+  // Whether `hide` covers what this folder holds, but for what is wanted there.
+  bool is_under_hide(const Path& folder) const;
+
+  // The real places that the policy shows, names or hides.
+  std::vector<Path> places() const;
+
   // Whether it is shown, or an argument names it.
   bool is_asked_for(const Path& path) const;
 
@@ -102,6 +111,7 @@ class Visibility {
   bool is_own(const Path& path, const struct stat& status) const;
   bool is_state(const Path& path, const struct stat& status) const;
   bool is_passing(const Path& path) const;
+  bool is_covered(const Path& path, bool counts_arguments) const;
   bool is_secret(const Path& path, const struct stat& status) const;
   bool holds(const Path& folder, const char* name) const { return originals_.entry(folder / name).exists(); }
   bool held_at_launch(const Path& folder, const char* name) const;
@@ -116,17 +126,13 @@ class Visibility {
   std::vector<Path> anchors_;
   std::set<Path> named_;  // files that arguments name
   std::vector<Path> to_miss_;
-  std::vector<Path> wanted_;  // the shown, the named and the ways to them, if any are to be missed
+  std::vector<Path> wanted_;  // the shown and the ways to them, if any are to be missed
   std::vector<Path> hidden_;
   std::vector<std::pair<dev_t, ino_t>> hidden_files_;  // under any other name too
 };
 
 // Whether this real path is among the system's software, or its settings.
 bool is_software(const Path& path);
-
-// Whether `path` lies in one of `to_miss`, and neither in nor on the way to a place below that one that is
-// `wanted`.
-bool must_be_missed(const Path& path, const std::vector<Path>& to_miss, const std::vector<Path>& wanted);
 
 // What a program in this real folder sees of the installation around it.
 std::vector<Path> installation_of(const Path& folder);

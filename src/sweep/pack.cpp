@@ -199,6 +199,7 @@ void pack_sweep(const Path& sweep, const Path& output) {
     throw InputError("{} exists, so it is left alone. Choose another with -o.", output.string());
   try {
     close_like(sweep / kSweepTable, output);
+    replace_file(output / kPackMarker, "");
     pack.write(canonical(output));
   } catch (const std::exception&) {
     remove_all(output);

@@ -300,7 +300,7 @@ Path PackedFiles::real_path(const Pin& pin) const {
                                              : pin.path;
 }
 
-// The system's software, an installed Python and the bundled guests are the reader's to install.
+// The system's software, an installed Python, the bundled guests and Linux are the reader's to install.
 bool PackedFiles::belongs(const StoredInputs& run, const Pin& pin) const {
   const Path path = real_path(pin);
   if (is_readers(run, pin.path)) return false;

@@ -55,6 +55,7 @@ bool PackedFiles::is_installed_python(const StoredInputs& run, const ProgramSett
 }
 
 bool PackedFiles::is_readers(const StoredInputs& run, const Path& path) {
+  if (std::ranges::count(kernel_files(run.inputs.experiment.host), path.native()) != 0) return true;
   return std::ranges::any_of(run.inputs.experiment.programs, [&](const ProgramSettings& program) {
     const Path file = program.executable;
     return program.is_bundled

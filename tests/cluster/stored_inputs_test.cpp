@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/scratch_folder.hpp"
+
 namespace slowlight {
 namespace {
 
@@ -15,13 +17,15 @@ TEST(StoredInputs, a_kernel_of_an_earlier_model_gives_way_to_todays) {
 
 TEST(StoredInputs, what_an_earlier_model_read_from_above_its_folder_is_in_the_working_folder) {
   StoredInputs stored;
+  const ScratchFolder scratch;
+  Originals machine(scratch.path() / "blobs", Survey(0));
   stored.inputs.policy.experiment_folder = "/project/exp";
   for (const char* path : {"/project/exp/state", "/project/exp2"})
     stored.pins.push_back({.path = path, .kind = EntryKind::kFile});
-  EXPECT_EQ(stored.pins_under(stored.inputs.policy), stored.pins);
+  EXPECT_EQ(stored.pins_under(stored.inputs.policy, machine), stored.pins);
 
   stored.inputs.model = 5;
-  EXPECT_THAT(stored.pins_under(stored.inputs.policy),
+  EXPECT_THAT(stored.pins_under(stored.inputs.policy, machine),
               testing::ElementsAre(Pin{.path = "/experiment/state", .kind = EntryKind::kFile}, stored.pins[0],
                                    stored.pins[1]));
 }

@@ -97,6 +97,13 @@ TEST_F(ChangedFile, only_hosts_without_a_stack_get_huge_pages) {
   }
 }
 
+TEST_F(ChangedFile, too_many_overridden_hosts_are_refused) {
+  const std::vector<std::string_view> entries(1000, "{hosts: all, cores: 2}");
+  EXPECT_THAT(refusal_with({"topology.fat_tree={pods: 16, racks_per_pod: 32, hosts_per_rack: 32}",
+                            fmt::format("host.overrides=[{}]", fmt::join(entries, ", "))}),
+              Says("host.overrides.976.hosts", "limit"));
+}
+
 TEST_F(ChangedFile, removing_an_unknown_key_is_refused_wherever_it_is_written) {
   for (const char* change : {"{switch: {pcf: null}}", "{switch: {pcf: {headroom: null}}}",
                              "{host: {pcf: null}}", "{host: {tcp: {pcf: null}}}", "{pcf: {a: null}}"}) {

@@ -181,7 +181,8 @@ std::unique_ptr<FileStore> LoadedExperiment::open_files(
   for (const std::string& file : unstored) tell(file);
   const auto machine =
       originals ? originals : std::make_shared<Originals>(blob_folder, Survey(policy.launch_ns));
-  auto files = std::make_unique<FileStore>(policy, blob_folder, stored->pins_under(policy), machine);
+  auto files =
+      std::make_unique<FileStore>(policy, blob_folder, stored->pins_under(policy, *machine), machine);
   files->on_fresh(std::move(tell));
   files->take_over(stored->blob_folder, stored->survey());
   if (!originals) machine->end_launch();

@@ -234,7 +234,7 @@ std::shared_ptr<StoredInputs> StoredInputs::of(const Path& folder, const History
   return stored;
 }
 
-Pins StoredInputs::pins_under(const FilePolicy& policy) const {
+Pins StoredInputs::pins_under(const FilePolicy& policy, Originals& machine) const {
   const FilePolicy& old = inputs.policy;
   const Path folder = policy.experiment_folder;
   std::error_code absent;
@@ -254,26 +254,39 @@ Pins StoredInputs::pins_under(const FilePolicy& policy) const {
       if (exists(folder / path, absent)) named.push_back(fs::weakly_canonical(folder / path, absent));
     }
   }
-  std::vector<Path> wanted(policy.shown.begin(), policy.shown.end());
-  wanted.insert(wanted.end(), policy.programs.begin(), policy.programs.end());
-  wanted.push_back(folder);
-  std::vector<Path> changed, relisted;  // by `hide`
-  for (const Path path : added(policy.to_miss, old.to_miss)) relisted.push_back(changed.emplace_back(path));
-  for (const Path path : added(old.to_miss, policy.to_miss)) {
-    changed.push_back(path);
-    const auto was_withheld = [&](const Pin& pin) {
-      return is_withheld(pin) && real_path(pin, folder) == path;
-    };
-    if (std::ranges::none_of(pins, was_withheld)) relisted.push_back(path);
+  Pins held = inputs.model > 5 ? pins : with_working_names(pins, old.experiment_folder);
+  std::map<std::string, Pin> entries;
+  for (const Pin& pin : held) {
+    if (pin.question == FileQuestion::kEntry) entries[pin.path] = pin;
   }
+  const auto pinned = [&](const std::string& path) {
+    return entries.contains(path) ? &entries.at(path) : nullptr;
+  };
+  const Visibility before(old, machine, pinned), now(policy, machine, pinned);
+  std::vector<Path> places = before.places();
+  std::ranges::copy(now.places(), std::back_inserter(places));
+  const auto was_withheld = [&](const Path& place) {
+    return std::ranges::any_of(
+        held, [&](const Pin& pin) { return is_withheld(pin) && real_path(pin, folder) == place; });
+  };
+  // Those that a listing would now hold and did not, or the other way round.
+  std::erase_if(places, [&](const Path& place) {
+    if (before.must_be_missed(place) != now.must_be_missed(place))
+      return now.must_be_missed(place) && was_withheld(place);
+    const bool is_newly_given = std::ranges::count(opened, place) + std::ranges::count(named, place) > 0;
+    const Originals::Entry& entry = machine.entry(place);
+    return !is_newly_given || !entry.exists() ||
+           before.sight(place, entry.status) == now.sight(place, entry.status) ||
+           !before.is_asked_for(place.parent_path());
+  });
   const auto is_hidden_otherwise = [&](const Pin& pin, const Path& real) {
     const bool is_listing = pin.question == FileQuestion::kContent && pin.kind == EntryKind::kFolder;
     if (is_note(pin) || real.lexically_normal() != real) return false;
-    return must_be_missed(real, changed, wanted) ||
-           (is_listing && ((is_withheld(pin) && is_within_any(real, changed)) ||
-                           std::ranges::count(relisted, real, &Path::parent_path) > 0));
+    return before.must_be_missed(real) != now.must_be_missed(real) ||
+           (is_listing &&
+            (before.is_under_hide(real) != now.is_under_hide(real) && !now.is_asked_for(real))) ||
+           (is_listing && std::ranges::count(places, real, &Path::parent_path) > 0);
   };
-  Pins held = inputs.model > 5 ? pins : with_working_names(pins, old.experiment_folder);
   std::erase_if(held, [&](const Pin& pin) {
     if (pin.size == contract::kStandInSize) return pin.link_target.starts_with('/');  // up to model 5
     const bool is_working = is_within(pin.path, kWorkingFolder);

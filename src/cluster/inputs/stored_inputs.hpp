@@ -7,6 +7,7 @@
 #include "cluster/inputs/run_inputs.hpp"
 #include "cluster/store/local_disk.hpp"
 #include "cluster/store/manifest.hpp"
+#include "files/originals.hpp"
 #include "files/survey.hpp"
 
 namespace slowlight {
@@ -56,8 +57,8 @@ struct StoredInputs {
   static std::shared_ptr<const StoredInputs> in(const Path& folder, bool is_resolved);
   static std::shared_ptr<StoredInputs> of(const Path& folder, const History& history);
 
-  // Its pins, less those that say a file is not there or withheld which `policy` now brings into sight.
-  Pins pins_under(const FilePolicy& policy) const;
+  // Its pins, less those about what `policy` now hides or brings into sight.
+  Pins pins_under(const FilePolicy& policy, Originals& machine) const;
 
   // Where `path` led, by its pins. `links` gets those on the way.
   Path follow(Path path, Pins& links) const;

@@ -108,3 +108,33 @@ def test_a_native_runs_leftovers_do_not_stop_a_player(lab):
                    programs=[program("all", "transport", "{index}", "{flows}")])
     put(file.parent, dict.fromkeys(["completions.csv", "carried.csv", "program_counters.csv"], "stale\n"))
     assert run(file, lab.path / "out").summary["flows"]["finished"] == 2
+
+
+def test_an_argument_does_not_show_what_lies_in_a_hidden_folder(lab):
+    file = project(lab.path, 'cat "$1" || echo cold', "cache/index", hide=["cache"],
+                   files={"exp/cache/index": "warm"})
+    assert run(file, lab.path / "out").text(0) == "cold\n"
+
+
+def test_hiding_all_above_leaves_the_system_and_stops_no_listing(lab):
+    file = project(lab.path / "home/project", "ls ../..; echo done", hide=["/"], files={"../notes": ""})
+    assert run(file, lab.path / "out").text(0) == "done\n"
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_stored_run_with_other_lists_equals_a_fresh_one(lab, seed):
+    draw = random.Random(seed)
+
+    def lists():
+        hidden = draw.sample(["link/a", "link/b", "plain", "sub", "sub/c"], 2)
+        return {"show": ["../data", *draw.sample([".env", "sub/token"], draw.randrange(3))], "hide": hidden}
+
+    names = "data/a", "data/b", "exp/plain", "exp/sub/c", "exp/.env", "exp/sub/token"
+    script = "ls -A . sub link/; cat link/a link/b plain sub/c; true"
+    file = project(lab.path / "p", script, files={name: name for name in names},
+                   **{**lists(), "show": "../data"})
+    (file.parent / "link").symlink_to("../data")
+    stored = run(file, lab.path / "first").path / "experiment.yaml"
+    changes = [f"--set={key}={value}" for key, value in lists().items()]
+    fresh = run(file, lab.path / "fresh", *changes)
+    assert run(stored, lab.path / "again", *changes).text(0) == fresh.text(0)

@@ -110,3 +110,13 @@ def test_a_moved_project(open_lab, move, seed):
         return subprocess.run(search, capture_output=True, text=True, **as_user(NOBODY)).stdout
     (open_lab.path / "sample").write_text("anyone may read this")
     assert readable("anyone may read this") and not readable(SECRET[1:])
+
+
+@pytest.mark.parametrize("name", ["#rates#", "server.sock"])
+def test_a_standby_without_the_project_knows_what_no_listing_holds(lab, name):
+    file = project(lab.path / "project", f"cat '{name}' || echo missing", files={"exp/#rates#": "64\n"})
+    os.mkfifo(file.parent / "server.sock")
+    first = run(file, lab.path / "first")
+    moved, said = by_takeover(lab, file, lambda: shutil.rmtree(lab.path / "project"))
+    if name == "server.sock" or not re.search(f"a guest needs .*{name}", said):
+        assert (moved.summary["status"], moved.digest) == ("complete", first.digest), said

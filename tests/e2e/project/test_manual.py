@@ -110,3 +110,9 @@ def test_the_symptoms_are_messages_of_ours():
     programs = b"".join(path.read_bytes() for path in (BUILD / "slowlight", GUESTS / "tcp", GUESTS / "hpcc"))
     assert len(messages) > 20
     assert [text for text in messages if text.encode() not in programs] == []
+
+
+def test_commands_work_in_a_folder_with_a_blank():
+    for path in [*ROOT.glob("docs/*.md"), *ROOT.glob("examples/**/*.yaml")]:
+        for line in path.read_text().splitlines():
+            assert "$PWD" not in re.sub('"[^"]*"', "", line), f"{path}: {line}"

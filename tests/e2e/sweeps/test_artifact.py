@@ -61,7 +61,7 @@ def test_a_pack_has_each_file_once_and_no_path_and_gives_the_same_results(lab):
     slowlight("pack", first, "-o", pack)
     assert "left alone" in slowlight("pack", first, "-o", pack, status=2).stderr
     files = [file for file in pack.rglob("*") if file.is_file()]
-    assert sorted(file.name for file in files) == 6 * ["experiment.yaml"] + [
+    assert sorted(file.name for file in files) == [".slowlight-pack"] + 6 * ["experiment.yaml"] + [
         "flows.csv", "means.csv", "mine", "minimal", "note.txt", "other.csv", "real.txt", "sweep.csv"]
     for file in files:
         assert "the-author" not in str(file) and bytes(lab.path) not in file.read_bytes()

@@ -3,6 +3,8 @@ import os
 import random
 import shutil
 import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -189,3 +191,23 @@ def test_a_random_pack_is_refused_just_if_a_run_went_by_a_real_path(lab, seed):
         return
     slowlight("sweep", file, "--vary", "seed=1", "-o", lab.path / "out", *ONE)
     assert f"used {root}/exp/" in slowlight("pack", "out", "-o", "pack", cwd=lab.path, status=2).stderr
+
+
+def test_a_pack_in_the_project_stops_no_sweep_and_runs_from_within(lab):
+    file = project(lab.path / "project", "ls")
+    sweep = "sweep", file, "-o", "loads", *ONE, "--vary"
+    slowlight(*sweep, "seed=1", cwd=file.parent)
+    slowlight("pack", "loads", "-o", "artifact", cwd=file.parent)
+    slowlight(*sweep, "seed=1,2", cwd=file.parent)
+    slowlight("sweep", ".", *ONE, cwd=file.parent / "artifact")
+    assert len(rows(file.parent / "loads")) == 2 and len(rows(file.parent / "artifact-again.sweep")) == 1
+
+
+def test_a_pack_holds_no_kernel(lab):
+    cache = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache"))
+    cache.mkdir(exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=cache) as beside:
+        file = project(Path(beside), "true", host={"stack": "linux"})
+        slowlight("sweep", file, "--vary", "seed=1", "-o", lab.path / "out", *ONE)
+        slowlight("pack", "out", "-o", "pack", cwd=lab.path)
+    assert not list((lab.path / "pack").rglob("vmlinux"))
