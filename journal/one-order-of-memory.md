@@ -46,7 +46,7 @@ A spinner that slept until a store to what it reads would spare nearly all of th
 ## The rules in full
 
 - A string copy or fill takes effect in parts of 256 repetitions. No other thread acts during a restartable sequence.
-- An atomic instruction that changes nothing counts as a `pause`, unless it is a fence on the stack. Each thread's `pause` is longer by a seeded part of an instruction, so that no waiter keeps step with a holder.
+- An atomic instruction is an access like any other; [it once cost a `pause`](bugs/unchanged-atomic-costs-a-pause.md) if it changed nothing. Each thread's `pause` is longer by a seeded part of an instruction, so that no waiter keeps step with a holder.
 - After a call, a thread may stall for 8 ns at a drawn store and then catch up, so that others can see a value that lasts only between two calls.
 
 A thread that runs alone pays only for a test before each access. A process that has never had a second thread or a shared mapping pays nothing, nor does any on one core.

@@ -37,3 +37,15 @@ That player gives each flow that piles up a connection of its own. Six then shar
 | On the default CPU a pause leaves the running turn only at its end. So a timer of 5 ms of CPU time expired after 2. | Such a timer looks again after the pause. |
 | A pause was CPU time of a thread that backed off, and was idle twice if a sleep ended in it. | Both are booked by the state at its beginning. |
 | After a crash Linux counted received packets from zero, but not sent ones. | All counters begin anew, on both stacks. |
+
+## The defaults, reversed
+
+Ten bugs had one cause: whatever nobody had listed went on in a pause, or outlived a crash.
+
+**A pause now holds every timer** that is not marked as going on. The marked ones are the cards', the job's, the faults' own, and those that only make a thread runnable.
+A timer is held when it comes due, and not when it is armed. So those of one pause fire in the order of their times, and a handler can still read when its timer is due.
+The fear that handlers would not bear being late was nearly groundless: only the launch of programs compares its time with the clock, and it goes on.
+
+**A crash takes no time.** Its threads must still unwind, since their stacks hold references. But the host is *dying* meanwhile: nothing is paid for, no barrier of the RDMA NIC is awaited, and Linux's card is still.
+So the wipe comes at the crash's instant. The model's stack is still wiped and not made anew, since nothing that it keeps is visible, and its objects have no destructors.
+A thread in a kernel module's wait that no signal ends would still hold the restart up, if that wait outlasted the crash.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <span>
 
 #include "base/time.hpp"
 
@@ -17,5 +18,11 @@ struct Period {
   Duration length() const { return std::max(to - from, Duration{}); }
   Period within(Period other) const { return {std::max(from, other.from), std::min(to, other.to)}; }
 };
+
+// `time`, or the end of the period in which it lies. They ascend, and none touches another.
+inline VirtualTime first_outside(std::span<const Period> periods, VirtualTime time) {
+  const auto period = std::ranges::upper_bound(periods, time, {}, &Period::to);
+  return period != periods.end() && period->covers(time) ? period->to : time;
+}
 
 }  // namespace slowlight

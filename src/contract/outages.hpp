@@ -1,7 +1,6 @@
 // When a host stands still, and when it is off. Usable without libc.
 #pragma once
 
-#include <algorithm>
 #include <span>
 
 #include "base/period.hpp"
@@ -13,10 +12,7 @@ struct Outages {
   std::span<const Period> pauses, crashes;
 
   // `time`, or the end of the pause in which it lies.
-  VirtualTime awake_from(VirtualTime time) const {
-    const auto pause = std::ranges::upper_bound(pauses, time, {}, &Period::to);
-    return pause != pauses.end() && pause->covers(time) ? pause->to : time;
-  }
+  VirtualTime awake_from(VirtualTime time) const { return first_outside(pauses, time); }
 };
 
 }  // namespace slowlight::contract

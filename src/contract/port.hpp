@@ -156,6 +156,7 @@ struct HostConfig {
   bool reports_turns;     // to that too: see DebugEvent::Kind::kLongTurn
   bool skips_polling;     // false in tests that compare with every round being made
   bool runs_ahead;        // false in tests that compare with single steps that pay before each access
+  bool poisons_memory;    // true in tests: see Arena::poisons
   bool has_traffic;
   bool has_waits;  // some flow of the run does
   bool trims;      // some switch may

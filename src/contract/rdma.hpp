@@ -100,6 +100,7 @@ enum class Kind : uint8_t {
   kQueryPort,
   kPortCounted,
   kSealed,
+  kResetPort,
 };
 
 // How each command and event begins. The next one follows at `bytes`, rounded up to 8.
@@ -181,6 +182,11 @@ struct DestroyPair : Record {
 struct QueryPair : Record {
   static constexpr Kind kKind = Kind::kQueryPair;
   uint32_t pair;
+};
+
+// Its counts begin anew.
+struct ResetPort : Record {
+  static constexpr Kind kKind = Kind::kResetPort;
 };
 
 // PortCounted answers it.

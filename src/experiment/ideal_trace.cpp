@@ -39,6 +39,7 @@ class IdealPlay {
         if (--unmet_[waiters_[place]] == 0) make_ready(waiters_[place]);
       }
     }
+    note_hosts_without_flows();
     std::ranges::sort(played_.ends, {}, &IdealEnd::host);
     return std::move(played_);
   }
@@ -69,6 +70,22 @@ class IdealPlay {
       time = std::max(time, awaited.is_end() ? ends : begins);
     }
     ready_.emplace(time, waits.delay > 0ns, node);
+  }
+
+  // See MomentFlows::finish.
+  void note_hosts_without_flows() {
+    if (played_.ends.empty()) return;
+    const auto end = std::ranges::find(played_.ends, host_of(traffic_.listed.front().src), &IdealEnd::host);
+    if (end == played_.ends.end()) return;
+    std::vector<bool> has_flows(traffic_.hosts);
+    for (const Flow& flow : traffic_.listed)
+      has_flows[host_of(flow.src)] = has_flows[host_of(flow.dst)] = true;
+    for (uint32_t number = 0; number < spans_.size(); ++number) {
+      const HostId host = host_of(traffic_.computations.all[number].nic);
+      const auto [begins, ends] = spans_[number];
+      if (!has_flows[host] && ends != begins) end->others[host] = std::max(end->others[host], ends);
+    }
+    end->is_own = end->others.empty() || waits_of(flows_ + end->computation).computations.size() > 1;
   }
 
   void begin_flow(uint32_t position, VirtualTime time) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "traffic/settings.hpp"
 
@@ -13,6 +14,10 @@ struct IdealEnd {
   uint32_t computation = 0;
   HostId host = 0;
   VirtualTime time;
+
+  // One host's end stands for those of all hosts without flows, and perhaps for nothing else.
+  std::map<HostId, VirtualTime> others;
+  bool is_own = true;
 };
 
 struct IdealTrace {

@@ -37,6 +37,10 @@ Arena::Arena(void* memory, size_t bytes, ExhaustionHandler on_exhaustion)
       on_exhaustion_(on_exhaustion),
       merge_at_(std::min(bytes, kGrowthBytesMin)) {}
 
+[[gnu::cold, gnu::noinline]] void Arena::poison(void* memory, size_t bytes) {
+  __builtin_memset(memory, 0xa5, bytes);
+}
+
 size_t Arena::bytes_of(unsigned size_class) {
   if (size_class < kSmallClasses) return size_class == 0 ? 16 : 16 * size_class;
   const unsigned step = size_class - kSmallClasses;

@@ -33,6 +33,8 @@ class Arena {
   // `bytes` is what was asked for.
   void free(void* memory, size_t bytes) {
     if (!memory) return;
+    if (poisons) [[unlikely]]
+      poison(memory, bytes);
     FreeChunk*& list = free_[class_of(bytes)];
     list = new (memory) FreeChunk{list};
   }
@@ -57,6 +59,8 @@ class Arena {
   // Nothing beyond this many bytes has ever been handed out.
   size_t high_water_bytes() const { return next_ - begin_; }
 
+  bool poisons = false;  // what is freed, so that a test notices any use of unwritten bytes
+
  private:
   struct FreeChunk {
     FreeChunk* next;
@@ -77,6 +81,7 @@ class Arena {
     const unsigned power = 63 - __builtin_clzll(bytes - 1);
     return power >= 32 ? kClasses - 1 : kSmallClasses + 4 * (power - 8) + ((bytes - 1) >> (power - 2) & 3);
   }
+  static void poison(void* memory, size_t bytes);
   static size_t bytes_of(unsigned size_class);
   void* carve(unsigned size_class);
   void* carve(size_t bytes, size_t alignment);

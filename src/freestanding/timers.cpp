@@ -19,8 +19,27 @@ namespace slowlight {
 [[gnu::hot]] void Timers::fire_next(VirtualTime now) {
   CHECK(root_ && now >= next_time_);
   Timer& timer = *root_;
+  if (!pauses_.empty()) [[unlikely]] {
+    if (hold(timer, now)) return;
+  }
   remove(timer);
   timer.callback_(timer.context_, now);
+}
+
+[[gnu::noinline]] bool Timers::hold(Timer& timer, VirtualTime now) {
+  const VirtualTime awake = first_outside(pauses_, now);
+  if (timer.in_pause_ == Timer::InPause::kGoesOn || awake == now) return false;
+  arm(timer, awake);
+  return true;
+}
+
+bool Timers::has_any_to_hold(const Timer* heap) {
+  if (!heap) return false;
+  if (heap->in_pause_ == Timer::InPause::kIsHeld) return true;
+  for (const Timer* child = heap->child_; child; child = child->sibling_) {
+    if (has_any_to_hold(child)) return true;
+  }
+  return false;
 }
 
 // Joins two heaps, either of which may be empty. A root's `sibling_` and `previous_` mean nothing.

@@ -1,11 +1,15 @@
 // A host's timers, ordered by time and then by the order in which they were armed.
 // An intrusive pairing heap: arming allocates nothing and takes constant time, which suits timeouts that are
 // nearly always cancelled.
+//
+// A pause of the host *holds* the timers that come due in it. They fire at its end, in their order.
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <utility>
 
+#include "base/period.hpp"
 #include "base/time.hpp"
 
 namespace slowlight {
@@ -17,14 +21,19 @@ class Timer {
   // The timer is no longer armed, and may be armed again or destroyed.
   using Callback = void (*)(void* context, VirtualTime now);
 
-  Timer(Callback callback, void* context) : callback_(callback), context_(context) {}
+  // Only the network card and the emulator itself go on.
+  enum class InPause : bool { kIsHeld, kGoesOn };
+
+  Timer(Callback callback, void* context, InPause in_pause = InPause::kIsHeld)
+      : callback_(callback), context_(context), in_pause_(in_pause) {}
   Timer(const Timer&) = delete;
   Timer& operator=(const Timer&) = delete;
 
   // A timer that calls `object->Method(now)`.
   template <auto Method, class T>
-  static Timer calling(T* object) {
-    return Timer([](void* context, VirtualTime now) { (static_cast<T*>(context)->*Method)(now); }, object);
+  static Timer calling(T* object, InPause in_pause = InPause::kIsHeld) {
+    return Timer([](void* context, VirtualTime now) { (static_cast<T*>(context)->*Method)(now); }, object,
+                 in_pause);
   }
 
   bool armed() const { return when_ != kNever; }
@@ -40,6 +49,7 @@ class Timer {
   Timer* previous_ = nullptr;  // the parent of a first child, otherwise the elder sibling
   Callback callback_;
   void* context_;
+  InPause in_pause_;
 };
 
 class Timers {
@@ -61,10 +71,18 @@ class Timers {
 
   VirtualTime next_time() const { return next_time_; }  // kNever if none is armed
 
-  // Fires the earliest timer. `now` is not before next_time().
+  // Fires the earliest timer, or holds it. `now` is not before next_time().
   void fire_next(VirtualTime now);
 
+  // Whether any is armed that a pause would hold: the host's own software has work ahead.
+  bool has_any_to_hold() const { return has_any_to_hold(root_); }
+
+  // They ascend, and must outlast their use.
+  void set_pauses(std::span<const Period> pauses) { pauses_ = pauses; }
+
  private:
+  static bool has_any_to_hold(const Timer* heap);
+  bool hold(Timer& timer, VirtualTime now);
   static Timer* meld(Timer* first, Timer* second);
   static Timer* meld_siblings(Timer* first);
   void remove(Timer& timer);
@@ -73,6 +91,7 @@ class Timers {
   VirtualTime next_time_ = kNever;  // the root's, kept here to spare a cache miss
   Timer* root_ = nullptr;
   uint64_t armings_ = 1;
+  std::span<const Period> pauses_;
 };
 
 }  // namespace slowlight

@@ -107,7 +107,8 @@ void DatagramEndpoint::on_room() {
 [[gnu::noinline]] void DatagramEndpoint::send_with_extras(const Draft& draft, const Dispatch& dispatch) {
   SendOptions options{this, dispatch.not_before, dispatch.stamps.software || dispatch.stamps.hardware};
   if (is_paced() && !ip_.is_instant(draft, this)) {
-    options.not_before = std::max(options.not_before, next_paced_);
+    // As under `fq`, the gap follows the packet's real departure, so no burst makes up for a pause.
+    options.not_before = ip_.nic().awake_from(std::max(options.not_before, next_paced_));
     const Duration gap(draft.bytes * 1'000'000'000'000 / pacing_bytes_per_second);
     next_paced_ = std::min(std::max(options.not_before, ip_.now()) + gap, kNever);
   }

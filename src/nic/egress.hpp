@@ -220,7 +220,7 @@ class Egress {
   Timer held_timer_ = Timer::calling<&Egress::release_held>(this);
   uint32_t pipeline_bytes_;
   Rate rate_;
-  Timer start_timer_ = Timer::calling<&Egress::start_on_time>(this);
+  Timer start_timer_ = Timer::calling<&Egress::start_on_time>(this, Timer::InPause::kGoesOn);
   VirtualTime last_ready_;  // the end of the last packet's drawn tx_delay
 };
 

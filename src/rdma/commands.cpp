@@ -67,8 +67,8 @@ bool Commands::is_sealed(uint8_t nic, const Piece& piece) const {
 
 bool Commands::take_other(const Record& head, ByteView record) {
   const uint32_t bytes =
-      size_among<Register, Deregister, SetPair, DestroyPair, QueryPair, QueryPort, SetShared, DestroyShared,
-                 Barrier, StampPacket, SentInside, PostReceive, PostSend>(head.kind);
+      size_among<Register, Deregister, SetPair, DestroyPair, QueryPair, QueryPort, ResetPort, SetShared,
+                 DestroyShared, Barrier, StampPacket, SentInside, PostReceive, PostSend>(head.kind);
   if (bytes == 0 || record.size() < bytes || record.size() > bytes + kPiecesMax * sizeof(Piece)) return false;
   if (!carrying_.empty()) return false;
   Command& command = whole_.add();

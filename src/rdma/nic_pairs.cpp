@@ -51,6 +51,9 @@ void Nic::obey(VirtualTime time, Command& command) {
     case Kind::kQueryPort:
       tell_host(PortCounted{{}, counts_});
       break;
+    case Kind::kResetPort:
+      counts_ = {};
+      break;
     case Kind::kSetShared:
       shared_[command.as<SetShared>().shared].limit = command.as<SetShared>().limit;
       shared_[command.as<SetShared>().shared].domain = command.as<SetShared>().domain;

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "base/guest_paths.hpp"
 #include "contract/report_row.hpp"
+#include "experiment/host_outages.hpp"
 #include "experiment/text.hpp"
 #include "results/measurements.hpp"
 
@@ -35,6 +36,26 @@ RecordedWaits::RecordedWaits(const OutputContext& context)
     table_.emplace(context.files, kJobFlowsName, "flow,after,delay_ns,due_ns,earliest_ns,latency_ns");
 }
 
+// A host tells of a time as soon as that is certain, but for a crash, of which it knows nothing.
+bool RecordedWaits::has_crashed_by(HostId host, VirtualTime time) {
+  const auto [crash, is_new] = first_crashes_.try_emplace(host, kNever);
+  if (is_new) {
+    const std::vector<Period> crashes = HostOutages(context_.experiment, host).crashes;
+    const auto first = std::ranges::upper_bound(crashes, traffic_.start, {}, &Period::to);
+    if (first != crashes.end()) crash->second = first->from;
+  }
+  return crash->second <= time && crash->second != kNever;
+}
+
+std::optional<HostId> RecordedWaits::find_crashed(const IdealEnd& end) {
+  if (end.is_own && has_crashed_by(end.host, std::min(ends_[end.computation].time, traffic_.stop)))
+    return end.host;
+  for (const auto& [host, time] : end.others) {
+    if (has_crashed_by(host, time)) return host;
+  }
+  return std::nullopt;
+}
+
 // A flow is taken only once it is done, or the run is over. So one whose release comes later has failed the
 // run.
 void RecordedWaits::add_epoch(const Segment& records) {
@@ -44,7 +65,7 @@ void RecordedWaits::add_epoch(const Segment& records) {
     const Start start{time_from_ns(release.time_ns), release.delay_ns * 1ns, release.after};
     if (release.role == contract::WaitRole::kMark) {
       if (start.time <= traffic_.stop) ends_[release.id] = start;  // it may be certain long before
-    } else if (release.id >= first_open_) {
+    } else if (release.id >= first_open_ && !has_crashed_by(HostId(release.host), start.time)) {
       starts_.resize(std::max<size_t>(starts_.size(), release.id - first_open_ + size_t{1}));
       starts_[release.id - first_open_] = start;
     }
@@ -216,13 +237,20 @@ void RecordedWaits::add_trace_ends(std::span<const IdealEnd> ends) {
   const FlowClass kind = traffic_.listed.front().kind;
   TableFile table(context_.files, kTraceEndsName, "class,host,after,delay_ns,end_ns,earliest_ns");
   const auto text = [](auto value) { return cell_of(value) ? std::to_string(*cell_of(value)) : ""; };
-  for (const auto& [number, host, earliest] : ends) {
-    const Start end = ends_[number];
+  for (const IdealEnd& ideal : ends) {
+    const HostId host = ideal.host;
+    const VirtualTime earliest = ideal.time;
+    const std::optional<HostId> crashed = find_crashed(ideal);
+    const Start end = crashed ? Start{} : ends_[ideal.computation];
     table.add_row("{},{},{},{},{},{}\n", traffic_.classes.name_of(kind), host, text(end.after),
                   to_ns(end.delay), text(end.time), to_ns(earliest));
     const OpenChain way = way_to(end, host, kind, endings_.find_listed(end.after));
     if (jobs_.add_end(kind, end.time, earliest)) paths_[kind] = way;
-    if (end.time == kNever && !warning_ && jobs_.has_finished_flows(kind)) {
+    if (end.time != kNever || warning_ || !jobs_.has_finished_flows(kind)) continue;
+    if (crashed) {
+      warning_ =
+          fmt::format("h{} crashed before it was through with the trace's last computations.", *crashed);
+    } else {
       warning_ = fmt::format(
           "The run ended before h{} was through with the trace's last computations. Raise stop, and check "
           "that its player reports each flow at both ends.",

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <unordered_map>
 
 #include "contract/waits.hpp"
 #include "results/output.hpp"
@@ -67,6 +68,8 @@ class RecordedWaits final : public WaitFigures {
     VirtualTime first_other_done = kNever;
   };
 
+  bool has_crashed_by(HostId host, VirtualTime time);
+  std::optional<HostId> find_crashed(const IdealEnd& end);
   void count_reports(const Flow& flow, VirtualTime done);
   std::optional<std::string> find_one_ended(Duration silence) const;
   Start take_start(const Flow& flow, const Waits& waits);
@@ -84,7 +87,8 @@ class RecordedWaits final : public WaitFigures {
   const bool has_waits_;
   std::deque<Start> starts_;  // of the flows from `first_open_` on
   FlowId first_open_ = 0;
-  std::map<uint32_t, Start> ends_;  // of a trace's hosts, by the computation
+  std::map<uint32_t, Start> ends_;                         // of a trace's hosts, by the computation
+  std::unordered_map<HostId, VirtualTime> first_crashes_;  // as far as they were asked for
   Awaited<Ending> endings_;
   std::vector<Cause> unchecked_;  // whose flows were still to come
   Jobs jobs_;

@@ -48,6 +48,9 @@ class NetworkStack : public Receiver {
   ~NetworkStack() = default;
 };
 
+// Once no process is left. A Unix socket that is in flight to itself would keep its files for ever.
+void close_files_in_flight();
+
 // Each gives the running host its stack.
 void start_model_stack(nic::Nic& nic);
 void start_linux_stack(nic::Nic& nic, const contract::KernelConfig& config);

@@ -42,8 +42,11 @@ class Rdma {
   // These pages of the running process get other addresses.
   virtual void move_pages(uint64_t begin, uint64_t end, uint64_t destination) = 0;
 
-  // After a crash, with no process left: forgets the connections that were still to tell their peers.
+  // After a crash, with no process left: forgets all that the connection manager knows.
   virtual void wipe() = 0;
+
+  // The ports' counters begin anew.
+  virtual void reset_counts() = 0;
 
   // What lies in /dev/infiniband and /sys.
   virtual std::span<const Builtin> files() const = 0;

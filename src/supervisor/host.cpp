@@ -99,6 +99,7 @@ void Host::configure() {
                               .reports_turns = static_cast<bool>(context_.debugger),
                               .skips_polling = may_use("skipping"),
                               .runs_ahead = may_use("quanta"),
+                              .poisons_memory = !may_use("stale_bytes"),
                               .has_traffic = experiment.traffic.has_value(),
                               .has_waits = experiment.traffic && experiment.traffic->has_waits(),
                               .trims = trims_anywhere(experiment.switches),

@@ -212,11 +212,6 @@ Indices lanes_of(const ZydisDecodedInstruction& found, const ZydisDecodedOperand
           element_bytes};
 }
 
-bool is_atomic(const ZydisDecodedInstruction& found, const ZydisDecodedOperand* operands) {
-  return (found.attributes & ZYDIS_ATTRIB_HAS_LOCK) ||
-         (found.mnemonic == ZYDIS_MNEMONIC_XCHG && operands[0].type == ZYDIS_OPERAND_TYPE_MEMORY);
-}
-
 Effect effect_of(ByteView text) {
   ZydisDecodedInstruction found;
   ZydisDecodedOperand operands[ZYDIS_MAX_OPERAND_COUNT];
@@ -233,7 +228,8 @@ Effect effect_of(ByteView text) {
   effect.replaces_flags = ((flags.modified | flags.set_0 | flags.set_1) & kMainFlags) == kMainFlags &&
                           found.meta.category != ZYDIS_CATEGORY_SHIFT;
   if (effect.kind == Effect::Kind::kOther) add_detail(found, {operands, found.operand_count}, effect);
-  effect.is_atomic = is_atomic(found, operands);
+  effect.is_atomic = (found.attributes & ZYDIS_ATTRIB_HAS_LOCK) ||
+                     (found.mnemonic == ZYDIS_MNEMONIC_XCHG && operands[0].type == ZYDIS_OPERAND_TYPE_MEMORY);
   return effect;
 }
 

@@ -13,8 +13,6 @@ contract::Operand describe(const ZydisDecodedOperand& found);
 
 contract::Effect effect_of(ByteView text);
 
-bool is_atomic(const ZydisDecodedInstruction& found, const ZydisDecodedOperand* operands);
-
 // Of a gather or scatter, whose operand in memory is the last argument.
 Indices lanes_of(const ZydisDecodedInstruction& found, const ZydisDecodedOperand* operands,
                  const ZydisDecodedOperand& operand);

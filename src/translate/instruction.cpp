@@ -19,7 +19,6 @@ class Reader {
   void read() {
     result_.action = action();
     if (result_.action == Action::kNothing || result_.action == Action::kStop) return;
-    result_.is_atomic = is_atomic(found_, operands_.data());
     result_.is_wide = found_.operand_width == 64;
     result_.named = general_register(0);
     for (const ZydisDecodedOperand& operand : operands_) {

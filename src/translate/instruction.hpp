@@ -89,9 +89,8 @@ struct Instruction {
   bool is_wide = false;          // 64 bits
   bool names_high_byte = false;  // such as ah, and so cannot have a REX prefix
   bool replaces_flags = false;   // all six, without reading one, and it cannot fault
-  bool is_atomic = false;
-  uint8_t gs_prefixes_end = 0;  // among its bytes, if it uses GS for an operand that no other can replace
-  RegisterSet read, written;    // what is partly or perhaps written is also read
+  uint8_t gs_prefixes_end = 0;   // among its bytes, if it uses GS for an operand that no other can replace
+  RegisterSet read, written;     // what is partly or perhaps written is also read
   Move move;
   std::optional<Address> operand;  // that its ModRM byte names
   Layout layout{};

@@ -43,8 +43,7 @@ Instruction read_instruction(const Piece& piece, uint32_t offset) {
   const Style& style = piece.style();
   Instruction instruction = decode(piece.text(), offset);
   const bool is_told = !(style.notes_accesses || style.orders_accesses) || add_note(instruction);
-  const bool is_stepped = (instruction.is_atomic && style.orders_accesses) ||
-                          (instruction.borrows_fs() && !style.is_step) ||
+  const bool is_stepped = (instruction.borrows_fs() && !style.is_step) ||
                           (style.notes_accesses && (!is_told || is_odd(instruction.action)));
   return is_stepped ? Instruction{offset, instruction.bytes, Action::kRefuse, Stop::kToStep} : instruction;
 }

@@ -183,7 +183,9 @@ TEST_F(Goal, a_rank_without_messages_makes_the_trace_last) {
   const TrafficSettings traffic =
       traffic_of(text("num_ranks 3\nrank 0 {\nsend 9b to 1\n}\nrank 1 {\nrecv 9b from 0\n}\nrank 2 {\ncalc "
                       "70\ncalc 50\n}\n"));
-  EXPECT_THAT(played(traffic).ends, ElementsAre(testing::FieldsAre(testing::_, 0, time_from_ns(120))));
+  EXPECT_THAT(played(traffic).ends,
+              ElementsAre(testing::FieldsAre(testing::_, 0, time_from_ns(120),
+                                             ElementsAre(testing::Pair(2, time_from_ns(120))), false)));
 }
 
 TEST_F(Goal, computations_between_receives_have_few_waits) {

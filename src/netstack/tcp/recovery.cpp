@@ -236,8 +236,6 @@ void Connection::schedule_probe() {
 }
 
 [[gnu::hot]] void Connection::on_timer(VirtualTime now) {
-  if (ip_.is_host_paused()) [[unlikely]]
-    return await_host();
   board_.prefetch_unsent(buffers_);
   if (now >= probe_at_) on_probe_timer();
   if (now >= timeout_at_) on_timeout();

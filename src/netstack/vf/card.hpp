@@ -55,7 +55,7 @@ class Card {
     Card* card = nullptr;
     Ring ring;
     nic::Backlog by_priority[nic::kNicPriorities];
-    Timer timer = Timer::calling<&TransmitQueue::fetch>(this);
+    Timer timer = Timer::calling<&TransmitQueue::fetch>(this, Timer::InPause::kGoesOn);
   };
 
   struct ReceiveQueue {

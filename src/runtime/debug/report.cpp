@@ -2,7 +2,7 @@
 
 #include "runtime/fs/node.hpp"
 #include "runtime/link/link.hpp"
-#include "runtime/sched/host.hpp"
+#include "runtime/sched/cores.hpp"
 
 namespace slowlight::runtime::debug {
 namespace {
@@ -34,9 +34,10 @@ constinit bool has_changed_code = false;
 [[gnu::cold, gnu::noinline]] bool report(DebugEvent::Kind kind, int number, std::string_view text) {
   Thread& thread = this_thread();
   const Process& process = *thread.process;
+  const VirtualTime time = std::max(now(), time_reached(thread));
   const DebugEvent event{
       link::this_process(), kind,   process.pid, process.parent ? process.parent->pid : 0,
-      thread.tid,           number, now(),       reinterpret_cast<uint64_t>(&thread.registers),
+      thread.tid,           number, time,        reinterpret_cast<uint64_t>(&thread.registers),
       layout_of(thread)};
   thread.resident.save();
   const bool handled = ask(event, text);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <span>
 
+#include "base/check.hpp"
+
 namespace slowlight::runtime {
 namespace {
 
@@ -96,6 +98,7 @@ Curves::Id Curves::add_step(Id from, Step step, uint64_t number) {
 }
 
 uint64_t Curves::at(Id curve, uint64_t rounds) const {
+  CHECK(curve != 0 && curve < count_);
   const Node& node = nodes_[curve];
   return node.from == 0 ? node.number + rounds * node.slope
                         : apply(node.step, at(node.from, rounds), node.number, node.control);

@@ -94,8 +94,8 @@ class Curves {
 
   Id count_ = 1;
   int range_count_ = 0;
-  Node nodes_[kMax];
-  Range ranges_[kRangesMax];
+  Node nodes_[kMax] = {};
+  Range ranges_[kRangesMax] = {};
 };
 
 }  // namespace slowlight::runtime

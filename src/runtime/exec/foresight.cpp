@@ -158,7 +158,6 @@ void end_trial(Thread& acting) {
   touched.undo();
   tried.owed = look.owed;
   tried.idleness = look.idleness;
-  tried.order.interrupt();
   auto& queue = this_core().runnable;
   Thread* next = &tried == &acting ? queue.front() : queue.after(tried);
   if (!next || next->due >= touched.end()) end_look(acting);
@@ -188,13 +187,13 @@ void before_access(Thread& acting, VirtualTime time) {
   if (look.recurrence.has_marked) look.spin = {time, {}, tried.idleness};
 }
 
-// Only atomic instructions and short copies are worth it.
+// Only short copies are worth it.
 [[noreturn]] void step(Thread& acting) {
   Registers& registers = acting.registers;
   const pieces::Step step = pieces::step_at(registers.rip, false);
   const Effect& effect = step.effect;
-  if (step.length == 0 || effect.borrows_fs || effect.kind == Effect::Kind::kUnknown ||
-      !(effect.is_atomic || (effect.repeats && registers.rcx < translation::kCopyPart)))
+  if (step.length == 0 || effect.borrows_fs || effect.kind == Effect::Kind::kUnknown || !effect.repeats ||
+      registers.rcx >= translation::kCopyPart)
     end_trial_at(acting, -look.granted);
   before_access(acting, look.entered);
   const uint64_t next_rip = registers.rip + step.length;
@@ -203,7 +202,6 @@ void before_access(Thread& acting, VirtualTime time) {
       will_touch(acting, operand_reach(effect, operand, next_rip, registers), operand.is_written,
                  look.entered);
   }
-  look.tried->order.note_if_atomic(registers, {effect, next_rip});
   state().step = translation::kCacheAddress + step.entry;
   enter(acting, translation::kEnterStep);
 }
@@ -256,7 +254,6 @@ void handle_stop(Thread& thread) {
   Thread& tried = *look.tried;
   thread.registers.rip = state().rip;
   owe_instructions(tried, state().count + look.granted);
-  tried.order.after_step(tried);
   if (stop == Stop::kPause) owe_for_idling(tried);
   grant(thread);
   is_before ? step(thread) : enter(thread, translation::kEnter);

@@ -147,20 +147,20 @@ class Slopes {
   bool follow_integers(const contract::Effect& effect);
   bool follow_detail(const contract::Effect& effect);
 
-  Registers* registers_;
-  uint64_t next_rip_;
-  uint64_t rounds_;  // after the present one, for which all that was followed holds
-  uint64_t start_flags_;
-  bool r11_has_flags_, began_so_, notes_reads_, is_alone_;
-  bool are_flags_spoilt_;  // they may differ between rounds
-  bool is_parity_steady_;  // it is that of comparing two doubles
+  Registers* registers_ = nullptr;
+  uint64_t next_rip_ = 0;
+  uint64_t rounds_ = 0;  // after the present one, for which all that was followed holds
+  uint64_t start_flags_ = 0;
+  bool r11_has_flags_ = false, began_so_ = false, notes_reads_ = false, is_alone_ = false;
+  bool are_flags_spoilt_ = false;  // they may differ between rounds
+  bool is_parity_steady_ = false;  // it is that of comparing two doubles
   Vector<ReadWord> read_words_{arena()};
-  size_t sourced_cells_;         // so many of those come first, and stand for the cells in their order
+  size_t sourced_cells_ = 0;     // so many of those come first, and stand for the cells in their order
   Vector<Cell> cells_{arena()};  // of the general registers, the lanes, and then words
-  uint16_t hints_[256];          // by the low bits of a word's number, the last cell with those; or 0
-  uint64_t lanes_[kLanes];       // a copy, made whenever it is needed
+  uint16_t hints_[256] = {};     // by the low bits of a word's number, the last cell with those; or 0
+  uint64_t lanes_[kLanes] = {};  // a copy, made whenever it is needed
   Curves curves_;
-  VectorState start_vectors_;
+  VectorState start_vectors_{};
 };
 
 }  // namespace slowlight::runtime

@@ -50,7 +50,7 @@ Slopes::Value Slopes::bend(Value value, Step step, uint64_t number) {
   if (step == Step::kToDouble && value.now < Curves::kExactMax) keep_within(value, 0, Curves::kExactMax - 1);
   require(bent.now != Curves::kBroken);
   bent = with_steady_sign(bent, 64);
-  return curves_.at(bent.curve, rounds_) == bent.now ? held(bent) : bent;
+  return bent.curve != 0 && curves_.at(bent.curve, rounds_) == bent.now ? held(bent) : bent;
 }
 
 // At most one of them may go on varying. The result is not yet cut to its width.

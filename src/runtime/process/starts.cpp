@@ -52,6 +52,16 @@ class BlobPages {
 
 int64_t clock_ns() { return to_ns(since_boot()); }
 
+// How long the host has been awake since its clock showed that.
+Duration awake_since(int64_t shown_ns) {
+  const Period passed{now() - std::max<int64_t>(clock_ns() - shown_ns, 0) * 1ns, now()};
+  Duration awake = passed.length();
+  if (const contract::Outages* outages = link::port().config.outages) {
+    for (const Period& pause : outages->pauses) awake -= pause.within(passed).length();
+  }
+  return awake;
+}
+
 struct StartsFile;
 
 // What one program has yet to read.
@@ -69,7 +79,7 @@ struct Inbox {
 
   // One that polls need not have read before it has a row, and a busy one not at once.
   bool is_heeded() const {
-    return was_opened && (was_read || rows.empty() || rows.front().start_ns > clock_ns() - to_ns(1s));
+    return was_opened && (was_read || rows.empty() || awake_since(rows.front().start_ns) < 1s);
   }
 };
 
@@ -183,7 +193,7 @@ class Starts final : WaitResolver::Client {
 
   BlobPages graph_;
   WaitResolver resolver_{arena(), *this};
-  Timer timer_ = Timer::calling<&Starts::advance>(this);
+  Timer timer_ = Timer::calling<&Starts::advance>(this, Timer::InPause::kGoesOn);
   Vector<Inbox*> inboxes_{arena()};  // by program
   char row_[kReportBytesMax];        // that has no newline yet
   size_t row_bytes_ = 0;
@@ -234,10 +244,11 @@ bool ignores_starts(uint32_t program) {
 }
 
 void require_starts_opened(VirtualTime started_by) {
-  if (this_host().devices[0].nic.is_mute()) return;  // it has crashed
+  const nic::Nic& nic = this_host().devices[0].nic;
+  if (nic.is_mute()) return;  // it has crashed
   const HostConfig& config = link::port().config;
   for (uint32_t program = 0; program < config.program_count; ++program) {
-    if (config.programs[program].start <= started_by && ignores_starts(program))
+    if (nic.awake_from(config.programs[program].start) <= started_by && ignores_starts(program))
       fail_host((Text() << config.programs[program].argv[0] << " " << kIgnoredStartsComplaint).view());
   }
 }

@@ -43,6 +43,12 @@ std::string_view name_of_call(uint64_t number) {
   return __builtin_expect(this_host().call_cost < kFruitlessCostMin, 0) != 0;
 }
 
+// Only keep_time_moving() needs it exactly, and until the thread has paid, now() may be a horizon.
+[[gnu::always_inline]] inline VirtualTime start_of_call() {
+  if (calls_are_nearly_free()) pay_for_instructions();
+  return now();
+}
+
 [[gnu::noinline]] long unknown_call(uint64_t number) {
   charge_fruitless_call(Intent::kWorking);
   if (const std::string_view name = name_of_call(number); !name.empty()) {
@@ -54,7 +60,7 @@ std::string_view name_of_call(uint64_t number) {
 }
 
 [[gnu::always_inline]] inline long run_call(Thread& thread, uint64_t number, const SyscallEntry& entry) {
-  const VirtualTime start = now();
+  const VirtualTime start = start_of_call();
   if (entry.kind != CallKind::kSelfCharging) charge_call();
   const bool only_looks = entry.kind == CallKind::kPolling || entry.kind == CallKind::kYielding;
   if (only_looks)
@@ -195,7 +201,7 @@ bool runs_plainly(const Thread& thread) {
 
 void charge_fruitless_call(Intent intent) {
   if (intent == Intent::kWaiting && is_timeless(this_thread())) end_timeless_calls(this_thread());
-  const VirtualTime start = now();
+  const VirtualTime start = start_of_call();
   charge_call();
   note_fruitless_call(intent);
   if (calls_are_nearly_free()) keep_time_moving(start, true);

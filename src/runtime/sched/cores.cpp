@@ -95,6 +95,13 @@ void Cores::thaw() {
   restore_order();
 }
 
+void Cores::cancel_work() {
+  book(cores_.back());
+  interrupted_until_ = std::min(interrupted_until_, present());
+  for (Thread& thread : this_core().runnable) thread.due = present();
+  restore_order();
+}
+
 void Cores::change_load(One& core, const Thread& changed, int change) {
   book(core);
   const VirtualTime from = free_from(core);

@@ -36,6 +36,9 @@ class Cores {
   void freeze() { frozen_at_ = now(); }
   void thaw();
 
+  // At a crash: all threads are due at once, and the interrupts are over.
+  void cancel_work();
+
   // How many threads its core has, with itself.
   int64_t sharers(const Thread& thread) const { return cores_[thread.core].load; }
 

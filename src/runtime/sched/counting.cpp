@@ -88,21 +88,18 @@ void owe_instructions(Thread& thread, int64_t instructions) {
 
 // A part of an instruction, which differs between threads, keeps a waiter's tries from meeting a lock's
 // holder at the same place for ever.
-void owe_for_pause(Thread& thread) {
+void owe_for_idling(Thread& thread) {
+  thread.idleness += CallMeter::kIdlenessOfCountedRead;
   owe_instructions(thread, kPauseInstructions - 1);
   if (current.space->is_ordered() && !thread.process->start_up.lasts)
     thread.owed +=
         Duration(1 + draw_for(thread, 0) % std::max<int64_t>(to_ps(this_host().instruction_cost) - 1, 1));
 }
 
-void owe_for_idling(Thread& thread) {
-  thread.idleness += CallMeter::kIdlenessOfCountedRead;
-  owe_for_pause(thread);
-}
-
 void owe_for_kernel(int64_t instructions) {
   Host& host = this_host();
   Thread* thread = current.thread;
+  if (host.is_dying) return;
   if (is_acting(thread)) return owe_instructions(*thread, instructions);
   host.cores->interrupt(instructions * host.instruction_cost);
 }

@@ -28,10 +28,7 @@ uint64_t repetitions_beyond_grant(const Thread& thread, const Effect& effect);
 
 void owe_instructions(Thread& thread, int64_t instructions);
 
-// Beyond the one that it is.
-void owe_for_pause(Thread& thread);
-
-// For a real pause, which also shows that the thread waits.
+// For a pause, beyond the one instruction that it is. It also shows that the thread waits.
 void owe_for_idling(Thread& thread);
 
 // Those of a kernel are owed by the acting thread. During an event there is none, and they are an interrupt.

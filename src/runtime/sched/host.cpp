@@ -46,7 +46,7 @@ Host::Host(Port& port, void* arena_memory, size_t arena_bytes)
       devices{{.nic = {port.nics[0],
                        {port, arena, timers, port.now},
                        {link::flush, [](const char* reason) { fail_host(reason); }}}}},
-      launch_timer([](void*, VirtualTime) { launch_due_programs(); }, nullptr),
+      launch_timer([](void*, VirtualTime) { launch_due_programs(); }, nullptr, Timer::InPause::kGoesOn),
       last_pid(first_pid(port.config)),
       random(mix(port.config.seed, port.config.id, kGuestRandomStream)),
       luck(mix(port.config.seed, port.config.id, kSchedulerStream)),
@@ -63,6 +63,7 @@ void host_main(Port& port) {
   const KernelConfig* kernel = port.config.kernel;
   const size_t arena_bytes = block::kArena.bytes - kRestOffset - (kernel ? block::kKernel.bytes : 0);
   Host& host = *new (current.host) Host(port, memory + kRestOffset, arena_bytes);
+  host.arena.poisons = port.config.poisons_memory;
   Device& device = host.devices[0];
   if (!kernel) start_model_stack(device.nic);
   host.arena.free(memory, kRuntimeStackBytes);

@@ -40,6 +40,7 @@ struct FileOwner;
 struct FutexWaiter;
 struct Process;
 struct SignalTimer;
+struct UnixEnclosures;
 
 struct CoreTag;
 struct SiblingsTag;
@@ -329,6 +330,7 @@ struct Host : HostCommon {
   bool debugged = port->config.debugged;
   bool has_cpu_timers = false;  // or has had
   bool has_niceness = false;    // likewise
+  bool is_dying = false;        // it has crashed, and its threads unwind, which takes no time
   bool terminated = false;      // the run has ended and SIGTERM has been sent
   WaitQueue backing_off;
   uint32_t programs_alive = 0;
@@ -369,6 +371,7 @@ struct Host : HostCommon {
   uint64_t threads_created = 0;
   WaitQueue signal_arrived;  // for any thread, blocked or not
   List<FileOwner> file_owners;
+  List<UnixEnclosures, UnixEnclosures> files_in_flight;
   Random random;
   Random luck;  // decides between threads; apart from `random`, so that it moves no guest's numbers
   HostFiles own_files;

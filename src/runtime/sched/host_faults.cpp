@@ -13,6 +13,7 @@ namespace slowlight::runtime {
 
 HostFaults::HostFaults(const contract::Outages& outages)
     : pauses_(outages.pauses), crashes_(outages.crashes) {
+  timers().set_pauses(pauses_);
   if (!pauses_.empty()) timers().arm(pause_timer_, pauses_.front().from);
   await_crash();
 }
@@ -54,13 +55,13 @@ void HostFaults::await_crash() {
 }
 
 void HostFaults::on_crash_timer(VirtualTime) {
-  if (state_ == State::kUp) crash();
+  if (!is_off_) crash();
   settle();
 }
 
 void HostFaults::crash() {
   Host& host = this_host();
-  state_ = State::kDying;
+  is_off_ = host.is_dying = true;
   timers().arm(crash_timer_, crashes_.front().to);
   host.devices[0].nic.mute(true);
   if (host.programs_waiting != 0) host.port->last_exit = now();
@@ -70,34 +71,37 @@ void HostFaults::crash() {
     process.end_reported = true;
     end_process(process, SIGKILL);
   }
+  if (host.cores) host.cores->cancel_work();
 }
 
 void HostFaults::settle() {
   const Host& host = this_host();
-  if (state_ == State::kDying && host.processes.empty()) wipe();
-  if (state_ == State::kWiped && !crashes_.empty() && crashes_.front().to <= now()) restart();
+  if (host.is_dying && host.processes.empty()) wipe();
+  if (is_off_ && !host.is_dying && !crashes_.empty() && crashes_.front().to <= now()) restart();
   if (host.programs_alive == 0) timers().cancel(pause_timer_);  // or it would keep the run going
 }
 
 void HostFaults::wipe() {
   Host& host = this_host();
-  state_ = State::kWiped;
+  close_files_in_flight();
   empty_temporary_folders();
   remove_shared_segments();
   if (host.rdma) host.rdma->wipe();
   host.devices[0].nic.discard_waiting();
+  host.is_dying = false;
   host.stack->wipe();
   host.devices[0].receiver = host.stack;
 }
 
 void HostFaults::restart() {
-  state_ = State::kUp;
+  is_off_ = false;
   crashes_ = crashes_.subspan(1);
   await_crash();
   nic::Nic& nic = this_host().devices[0].nic;
   nic.discard_waiting();
   nic.reset_totals();
   nic.mute(false);
+  if (Rdma* rdma = this_host().rdma) rdma->reset_counts();
   schedule_programs();
 }
 
@@ -105,6 +109,7 @@ void HostFaults::end() {
   crashes_ = {};
   await_crash();
   timers().cancel(pause_timer_);
+  timers().set_pauses({});
 }
 
 }  // namespace slowlight::runtime

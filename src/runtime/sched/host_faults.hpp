@@ -1,10 +1,12 @@
 // A host's pauses and crashes. journal/pauses-and-crashes.md has the reasons.
 //
 // A pause is one long event, inside which the later events run. So no thread runs until it is over, and what
-// the threads were paying for then goes on. The stacks put their own work off: see nic::Nic::awake_from.
+// the threads were paying for then goes on. All else that the host's software does hangs on a timer, which
+// the pause holds (freestanding/timers.hpp).
 //
-// A crash kills every process and mutes the NIC; the fabric has the host's links down meanwhile. Once the
-// last thread has unwound, the stack is *wiped*. The programs start again after that, and not before the
+// A crash kills every process and mutes the NIC; the fabric has the host's links down meanwhile. The host is
+// then *dying*: its threads unwind at that very instant, since they neither pay nor wait for a device, and
+// its stack takes no packet. Then the stack and the devices are *wiped*. The programs start again when the
 // fault ends.
 #pragma once
 
@@ -27,8 +29,6 @@ class HostFaults {
   void end();
 
  private:
-  enum class State { kUp, kDying, kWiped };
-
   void pause(VirtualTime from);
   void crash();
   void wipe();
@@ -37,11 +37,11 @@ class HostFaults {
   void on_crash_timer(VirtualTime);
 
   std::span<const Period> pauses_, crashes_;  // that are not over
-  State state_ = State::kUp;
+  bool is_off_ = false;
   bool is_pausing_ = false;
   bool will_start_programs_ = false;  // which counts as one that is alive
-  Timer pause_timer_ = Timer::calling<&HostFaults::pause>(this);
-  Timer crash_timer_ = Timer::calling<&HostFaults::on_crash_timer>(this);
+  Timer pause_timer_ = Timer::calling<&HostFaults::pause>(this, Timer::InPause::kGoesOn);
+  Timer crash_timer_ = Timer::calling<&HostFaults::on_crash_timer>(this, Timer::InPause::kGoesOn);
 };
 
 }  // namespace slowlight::runtime

@@ -3,19 +3,12 @@
 #include <algorithm>
 
 #include "runtime/cpu/operand_address.hpp"
-#include "runtime/exec/spin_watch.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/sched/counting.hpp"
 #include "runtime/sched/scheduler.hpp"
 
 namespace slowlight::runtime {
 namespace {
-
-// Compilers aim their fences there.
-bool is_at_top_of_stack(const Registers& registers, uint64_t address) {
-  constexpr uint64_t kBytes = 128;  // on either side of the stack pointer
-  return address + kBytes - registers.rsp <= 2 * kBytes;
-}
 
 bool has_shared_part(Region place) {
   const std::span<const Mapping> all = current.space->mappings();
@@ -91,21 +84,7 @@ bool MemoryOrder::is_on() { return current.space->is_ordered(); }
 bool MemoryOrder::wants_steps() { return !this_host().port->config.runs_ahead; }
 
 bool MemoryOrder::before_step(Thread& thread, const NextStep& step) {
-  if (step.effect.accesses_memory && await_order(thread, is_seen(thread, step))) return false;
-  note_if_atomic(thread.registers, step);
-  return true;
-}
-
-void MemoryOrder::note_if_atomic(Registers& registers, const NextStep& step) {
-  if (!step.effect.is_atomic) return;
-  place_ = operand_reach(step.effect, step.effect.operands[0], step.next_rip, registers);
-  if (is_at_top_of_stack(registers, place_.offset)) interrupt();
-  before_ = hash_at(place_);
-}
-
-void MemoryOrder::after_step(Thread& thread) {
-  if (place_.bytes != 0 && hash_at(place_) == before_) owe_for_pause(thread);
-  interrupt();
+  return !step.effect.accesses_memory || !await_order(thread, is_seen(thread, step));
 }
 
 }  // namespace slowlight::runtime

@@ -14,8 +14,6 @@
 #pragma once
 
 #include "base/time.hpp"
-#include "contract/abi.hpp"
-#include "contract/registers.hpp"
 #include "runtime/exec/observers.hpp"
 
 namespace slowlight::runtime {
@@ -34,18 +32,13 @@ bool await_order(Thread& thread, bool is_seen);
 // Before it goes on in translated code: leaves out the rounds of a spin that has been foreseen.
 void skip_foreseen_rounds(Thread& thread);
 
-// One thread's Observer. Translated code stops for it, at atomic instructions too: one that changes nothing
-// is a failed try at a lock, which fetches a cache line, and so costs a pause.
-class MemoryOrder {
- public:
+// One thread's Observer.
+struct MemoryOrder {
   static bool is_on();
   static bool wants_steps();
-  bool before_step(Thread& thread, const NextStep& step);
-  void after_step(Thread& thread);
-  void interrupt() { place_ = {}; }
-
-  // The part of before_step() that does not wait.
-  void note_if_atomic(contract::Registers& registers, const NextStep& step);
+  static bool before_step(Thread& thread, const NextStep& step);
+  static void after_step(Thread&) {}
+  static void interrupt() {}
 
   // Up to Foresight::free_until.
   struct Spin {
@@ -54,10 +47,6 @@ class MemoryOrder {
     uint64_t idleness = 0;  // that each round adds
   } spin;
   bool waits_in_code = false;  // so that it will go on with its registers as they are
-
- private:
-  contract::Region place_{};  // of the present step, if that is atomic
-  uint64_t before_ = 0;       // its hash
 };
 
 }  // namespace slowlight::runtime

@@ -26,7 +26,7 @@ void end_back_off(void* thread, VirtualTime) {
 void back_off_until(VirtualTime end) {
   ThreadWaiter waiter;
   this_host().backing_off.add(waiter);
-  Timer timer(end_back_off, &this_thread());
+  Timer timer(end_back_off, &this_thread(), Timer::InPause::kGoesOn);
   const bool woke_in_vain = this_thread().woke_in_vain;
   sleep_with(timer, end);
   this_thread().woke_in_vain = woke_in_vain;  // to the thread this was no sleep

@@ -24,12 +24,14 @@ namespace {
 [[gnu::hot, gnu::flatten, gnu::noinline]] VirtualTime run_events(Host& host, VirtualTime until) {
   host.repeats.forget();
   const VirtualTime unpaused = until - host.paused;
-  while (step(host, unpaused + host.paused)) {
+  while (!host.is_dying && step(host, unpaused + host.paused)) {
   }
-  return unpaused + host.paused;
+  return host.is_dying ? host.core.now() : unpaused + host.paused;
 }
 
 [[gnu::always_inline]] inline void pass_time(Host& host, Duration cost) {
+  if (host.is_dying) [[unlikely]]
+    return;
   const VirtualTime until = host.core.now() + cost;
   host.core.advance_to(host.next_event() <= until ? run_events(host, until) : until);
 }
@@ -198,7 +200,7 @@ void* stack_of(Thread& thread) { return reinterpret_cast<char*>(&thread + 1) - k
 }  // namespace
 
 Thread::Thread(Process& process, int tid, void (*start)())
-    : process(&process), timeout(on_timeout, this), start(start), tid(tid) {}
+    : process(&process), timeout(on_timeout, this, Timer::InPause::kGoesOn), start(start), tid(tid) {}
 
 Thread::~Thread() {
   if (skipper) arena().destroy(skipper);
@@ -305,10 +307,14 @@ void move_to_own_process() { switch_to(this_thread(), this_thread()); }
   if (due < now()) return;  // it has paid ahead
   self.owed = {};
   self.carried = 0;
+  if (host.is_dying) return;
   const Thread* next = host.core.runnable.front();
   if (due < host.next_event() && (!next || due < next->due)) return host.core.advance_to(due);
   Cores::enqueue(self, due);
-  end_turn(host, self);
+  Thread& chosen = choose_on_cores(host);
+  if (&chosen == &self) return;  // perhaps after a mere horizon, which is no happening
+  host.happenings += !self.spinning.is_waiting;
+  switch_to(chosen, self);
 }
 
 [[gnu::hot]] void spend(Duration cost) {

@@ -114,7 +114,8 @@ void emulate(const contract::Emulated& instruction, Thread& thread) {
       return;
     case Kind::kRdtsc:
       return read_tsc(thread);
-    case Kind::kRandom:
+    case Kind::kRandom:  // all threads draw from one stream, in the order of their times
+      pay_for_instructions();
       registers.flags = (registers.flags & ~kArithmeticFlags) | kCarryFlag;
       return operands.set_first(this_host().random.next());
     case Kind::kRdpid:

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "runtime/rdma.hpp"
+#include "runtime/sched/host.hpp"
 #include "runtime/verbs/queues.hpp"
 #include "runtime/verbs/registered_memory.hpp"
 
@@ -31,16 +32,16 @@ void send_message(uint8_t device, uint32_t to_address, uint8_t priority, const M
   send_data({.time = now(), .kind = rdma::Kind::kCarried, .nic = device}, bytes.data(), sizeof bytes);
 }
 
-void take_request(const Connection& listener, const rdma::ManagerDatagram& datagram,
+void take_request(const Connection& listener, uint8_t device, uint32_t source_address,
                   const ManagerMessage& request) {
   auto& made = *arena().create<Connection>(*listener.file, listener.user_handle, listener.port_space);
   made.priority = listener.priority;
   made.state = Connection::State::kRequestReceived;
   made.listener = listener.number;
-  made.device = datagram.nic;
+  made.device = device;
   made.address = request.to_address;
   made.port = request.to_port;
-  made.peer_address = datagram.source_address;
+  made.peer_address = source_address;
   made.peer_port = request.from_port;
   made.tos = request.tos;
   made.timeout = request.timeout;
@@ -235,11 +236,20 @@ Connection* Connections::find(uint32_t number) const {
   return connection;
 }
 
+void Connections::wipe() {
+  while (Connection* connection = all.pop_front()) arena().destroy(connection);
+  while (!ended.empty()) forget_oldest_ended();
+  while (!held_.empty()) held_.pop_front();
+  timers().cancel(held_timer_);
+}
+
+void Connections::forget_oldest_ended() {
+  ended_table.remove(*ended.front());
+  arena().destroy(ended.pop_front());
+}
+
 void Connections::note_ended(uint32_t peer_address, uint32_t peer_number, const Rejection& rejection) {
-  while (!ended.empty() && ended.front()->until < now()) {
-    ended_table.remove(*ended.front());
-    arena().destroy(ended.pop_front());
-  }
+  while (!ended.empty() && ended.front()->until < now()) forget_oldest_ended();
   EndedRequest& request = *arena().create<EndedRequest>();
   request.until = now() + kFirstWait * (1 << kSendsMax);
   request.peer_address = peer_address;
@@ -257,49 +267,62 @@ const EndedRequest* Connections::find_ended(uint32_t peer_address, uint32_t peer
 }
 
 void Connections::receive(const rdma::ManagerDatagram& datagram) {
-  using Kind = ManagerMessage::Kind;
   const auto message = ManagerMessage::decode({after(datagram), datagram.bytes - sizeof datagram});
   if (!message) return;
+  const Arrived arrived{datagram.nic, datagram.source_address, *message};
+  if (held_.empty() && this_host().devices[0].nic.awake_from(now()) == now()) return handle(arrived);
+  held_.push_back(arena(), arrived);
+  if (!held_timer_.armed()) timers().arm(held_timer_, now());
+}
+
+void Connections::handle_held(VirtualTime) {
+  while (!held_.empty() && !this_host().is_dying) handle(held_.pop_front());
+}
+
+void Connections::handle(const Arrived& arrived) {
+  using Kind = ManagerMessage::Kind;
+  const uint8_t device = arrived.device;
+  const uint32_t source_address = arrived.source_address;
+  const ManagerMessage& message = arrived.message;
   const auto answer = [&](Kind kind, const Rejection& rejection) {
-    const Connection* asked = find(message->to);
-    send_message(datagram.nic, datagram.source_address, asked ? asked->priority : 0,
+    const Connection* asked = find(message.to);
+    send_message(device, source_address, asked ? asked->priority : 0,
                  {.kind = kind,
-                  .from = message->to,
-                  .to = message->from,
+                  .from = message.to,
+                  .to = message.from,
                   .reason = rejection.reason,
                   .offer = rejection.words});
   };
   const auto hand_to = [&](Connection& connection) {
-    const bool awaits_consent = message->kind == Kind::kRequest || message->kind == Kind::kReply;
+    const bool awaits_consent = message.kind == Kind::kRequest || message.kind == Kind::kReply;
     awaits_consent&& connection.state == Connection::State::kEnded
         ? answer(Kind::kReject, connection.rejection())
-        : connection.receive(*message);
+        : connection.receive(message);
   };
-  const EndedRequest* earlier = find_ended(datagram.source_address, message->from);
+  const EndedRequest* earlier = find_ended(source_address, message.from);
   const auto is_meant = [&](const Connection& connection) {
-    return connection.state >= Connection::State::kRequestSent &&
-           connection.peer_address == datagram.source_address &&
-           (connection.peer_number == message->from || (connection.peer_number == 0 && message->to != 0));
+    return connection.state >= Connection::State::kRequestSent && connection.peer_address == source_address &&
+           (connection.peer_number == message.from || (connection.peer_number == 0 && message.to != 0));
   };
-  if (message->kind == Kind::kLeave) answer(Kind::kLeft, {});
-  if (message->to != 0) {
-    if (Connection* known = find(message->to); known && is_meant(*known)) return hand_to(*known);
-    if (message->kind == Kind::kReply)
+  if (message.kind == Kind::kLeave) answer(Kind::kLeft, {});
+  if (message.to != 0) {
+    if (Connection* known = find(message.to); known && is_meant(*known)) return hand_to(*known);
+    if (message.kind == Kind::kReply)
       answer(Kind::kReject, earlier ? earlier->rejection : Rejection{kNoSuchConnection});
     return;
   }
   const Connection* listener = nullptr;
   for (Connection& connection : all) {
     if (is_meant(connection)) return hand_to(connection);
-    if (connection.state == Connection::State::kListening && connection.port == message->to_port &&
-        connection.port_space == message->port_space && !connection.is_only_ipv6() &&
-        (connection.address == 0 || connection.address == message->to_address))
+    if (connection.state == Connection::State::kListening && connection.port == message.to_port &&
+        connection.port_space == message.port_space && !connection.is_only_ipv6() &&
+        (connection.address == 0 || connection.address == message.to_address))
       listener = &connection;
   }
-  if (message->kind != Kind::kRequest) return;
+  if (message.kind != Kind::kRequest) return;
   if (earlier) return answer(Kind::kReject, earlier->rejection);
-  if (listener) return take_request(*listener, datagram, *message);
-  note_ended(datagram.source_address, message->from, {kNoListener});
+  if (listener) return take_request(*listener, device, source_address, message);
+  note_ended(source_address, message.from, {kNoListener});
   answer(Kind::kReject, {kNoListener});
 }
 

@@ -144,7 +144,8 @@ struct EndedRequest : ListNode<> {
 // Of the whole host.
 struct Connections {
   Connection* find(uint32_t number) const;
-  void receive(const rdma::ManagerDatagram& datagram);
+  void receive(const rdma::ManagerDatagram& datagram);  // it waits for the end of a pause
+  void wipe();
 
   void note_ended(uint32_t peer_address, uint32_t peer_number, const Rejection& rejection);
   const EndedRequest* find_ended(uint32_t peer_address, uint32_t peer_number) const;
@@ -155,6 +156,20 @@ struct Connections {
   List<Connection> all;
   uint32_t last_number = 0;
   int last_port = 0;
+
+ private:
+  struct Arrived {
+    uint8_t device;
+    uint32_t source_address;
+    ManagerMessage message;
+  };
+
+  void handle(const Arrived& arrived);
+  void handle_held(VirtualTime now);
+  void forget_oldest_ended();
+
+  Ring<Arrived> held_;
+  Timer held_timer_ = Timer::calling<&Connections::handle_held>(this);
 };
 
 Connections& connections();

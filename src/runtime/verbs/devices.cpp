@@ -59,8 +59,10 @@ class Devices final : public Rdma, private nic::Relay {
     }
   }
 
-  void wipe() override {
-    while (Connection* connection = connections.all.pop_front()) arena().destroy(connection);
+  void wipe() override { connections.wipe(); }
+
+  void reset_counts() override {
+    for (uint32_t device = 0; device < device_count(); ++device) command_in_order<rdma::ResetPort>(device);
   }
 
   std::span<const Builtin> files() const override { return system_files(); }
@@ -194,7 +196,7 @@ class Devices final : public Rdma, private nic::Relay {
   }
 
   const uint8_t *next_ = nullptr, *end_ = nullptr;  // of this activation's events
-  Timer timer_ = Timer::calling<&Devices::run_due>(this);
+  Timer timer_ = Timer::calling<&Devices::run_due>(this, Timer::InPause::kGoesOn);
   uint64_t quiet_happenings_ = 0;
   rdma::Watch watched_;
   bool has_touched_watched_ = false;

@@ -98,7 +98,8 @@ void await_nics() {
   const DeferredSignals deferred;
   command<rdma::Barrier>(0);
   bool is_killed = false;
-  for (const uint64_t own = ++all.barriers_sent; all.barriers_passed < own; wait(all.at_barrier))
+  for (const uint64_t own = ++all.barriers_sent; all.barriers_passed < own && !this_host().is_dying;
+       wait(all.at_barrier))
     is_killed |= std::exchange(self.killed, false);
   if (is_killed) self.killed = self.attention = true;
 }

@@ -256,6 +256,7 @@ void Card::offer_to_doze() {
 }
 
 void Card::before_run() {
+  if (this_host().is_dying) return;  // its kernel only lets go of the dead threads' calls
   unsigned& received = library_.kernel().received;
   while (fates.ready_time(received) <= now()) ++received;
 }
@@ -286,7 +287,7 @@ VirtualTime Card::turn_of_interrupt(const Cores& cores) {
 }
 
 void Card::interrupt(VirtualTime) {
-  if (awake_from(now()) != now()) return timers().arm(timer_, awake_from(now()));
+  if (this_host().is_dying) return;
   if (const Cores* cores = this_host().cores; cores && !std::exchange(has_waited_, false)) {
     const VirtualTime turn = turn_of_interrupt(*cores);
     has_waited_ = turn > now();

@@ -31,7 +31,6 @@ class Card {
   void after_run();
 
   nic::Nic& nic() const { return nic_; }
-  VirtualTime awake_from(VirtualTime time) const { return is_irregular_ ? nic_.awake_from(time) : time; }
 
   Fates fates;
   NotedPages noted;

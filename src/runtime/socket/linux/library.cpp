@@ -170,10 +170,10 @@ void Library::run() {
   card_.after_run();
   if (booting_) return;
   const uint64_t ahead = kernel_.deadline - std::min(kernel_.deadline, kernel_.now);
-  const VirtualTime due = card_.awake_from(
+  const VirtualTime due =
       ahead < static_cast<uint64_t>(to_ns(kNever))
           ? current.host->clock.time_after((to_ns(own_time()) + static_cast<int64_t>(ahead)) * 1ns)
-          : kNever);
+          : kNever;
   if (due != timer_.when()) timers().arm(timer_, due);
   if (has_stopped_a_caller_) [[unlikely]]
     interrupt_stopped();
@@ -197,7 +197,8 @@ long Library::call_for_guest(long number, const CallWords& words, OwnMemory own,
   const auto run_after = [&](void (*library_kernel::*function)(library_call*)) {
     // The lock may be for this thread's own last piece of a sendfile, which sleeping would not pay for.
     if (locked_until && now() < *locked_until) pay_until(time_reached(*call.thread));
-    while (locked_until && now() < *locked_until) sleep_with(call.thread->timeout, *locked_until);
+    while (locked_until && now() < *locked_until && !this_host().is_dying)
+      sleep_with(call.thread->timeout, *locked_until);
     enter([&](library_kernel& kernel) { (kernel.*function)(&call); });
     run();
     // Not time_reached(): writers that share the core now will sleep, and leave it to this one.

@@ -19,7 +19,7 @@ struct ModelStack final : NetworkStack {
   [[gnu::hot]] void begin_activation() override { layers.begin_activation(); }
   [[gnu::hot, gnu::flatten]] void receive(const Arrival& arrival) override { layers.receive(arrival); }
   [[gnu::hot]] void end_activation() override { layers.end_activation(); }
-  bool holds_unsent() override { return timers().next_time() != kNever; }
+  bool holds_unsent() override { return timers().has_any_to_hold(); }
   void wipe() override { layers.wipe(); }
   long make_socket(int domain, int type, int protocol, File*& made) override;
   long ioctl(uint32_t request, uintptr_t argument) override;

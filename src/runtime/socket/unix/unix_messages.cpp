@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "runtime/fd/descriptors.hpp"
+#include "runtime/network_stack.hpp"
 #include "runtime/sched/host.hpp"
 #include "runtime/socket/unix/unix_socket.hpp"
 
@@ -14,7 +15,7 @@ namespace slowlight::runtime {
 constexpr ucred kNobody{0, 65534, 65534};
 
 // What travels beside the bytes. A send reads it before it first waits.
-struct UnixEnclosures {
+struct UnixEnclosures : ListNode<UnixEnclosures> {
   ~UnixEnclosures() { drop_files(); }
 
   void drop_files() {
@@ -104,6 +105,14 @@ void free_message(UnixMessage& message) {
 
 }  // namespace
 
+void close_files_in_flight() {
+  while (UnixEnclosures* queued = this_host().files_in_flight.pop_front()) {
+    UnixEnclosures taken;  // since closing them may free the message
+    for (File* file : queued->files) taken.files.push_back(file);
+    queued->files.clear();
+  }
+}
+
 UnixMessage* UnixSocket::first_message() const { return queue_.front(); }
 
 void UnixSocket::discard(UnixMessage& queued) {
@@ -157,6 +166,7 @@ long UnixSocket::enqueue(UnixSocket& target, Buffers& data, UnixEnclosures& encl
   }
   for (File* file : enclosures.files) queued.files.push_back(file);
   enclosures.files.clear();
+  if (!queued.files.empty()) this_host().files_in_flight.push_back(queued);
   target.queue_.push_back(queued);
   ++target.queued_count_;
   queued.owner = this;
