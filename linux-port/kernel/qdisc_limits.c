@@ -29,14 +29,29 @@ static int set_option(struct Qdisc *qdisc, u16 option, u32 value)
 	return qdisc->ops->change(qdisc, &options.all, NULL);
 }
 
+/* A FIFO's one option is no attribute, but the limit itself. */
+static int set_fifo_limit(struct Qdisc *qdisc, u32 value)
+{
+	struct {
+		struct nlattr all;
+		struct tc_fifo_qopt fifo;
+	} options = { { sizeof(options), TCA_OPTIONS }, { value } };
+
+	return qdisc->ops->change(qdisc, &options.all, NULL);
+}
+
 static void raise_limits(struct net_device *device, struct netdev_queue *queue, void *unused)
 {
 	struct Qdisc *qdisc = rtnl_dereference(queue->qdisc_sleeping);
 
 	if (qdisc->handle || qdisc->ops != default_qdisc_ops) /* a program has chosen it */
 		return;
+	/* A ring is one allocation. The largest still holds more packets than the largest send buffer. */
 	if (qdisc->ops->change_tx_queue_len)
-		BUG_ON(qdisc->ops->change_tx_queue_len(qdisc, DEFAULT_TX_QUEUE_LEN * scale));
+		BUG_ON(qdisc->ops->change_tx_queue_len(
+			qdisc, min_t(u32, DEFAULT_TX_QUEUE_LEN * scale, KMALLOC_MAX_SIZE / sizeof(void *))));
+	if (qdisc->ops == &pfifo_qdisc_ops || qdisc->ops == &bfifo_qdisc_ops || qdisc->ops == &pfifo_head_drop_qdisc_ops)
+		BUG_ON(set_fifo_limit(qdisc, min_t(u64, (u64)qdisc->limit * scale, SZ_1G)));
 	for (int i = 0; i < ARRAY_SIZE(limits); i++)
 		if (!strcmp(qdisc->ops->id, limits[i].qdisc))
 			BUG_ON(set_option(qdisc, limits[i].option, min_t(u64, (u64)limits[i].linuxs * scale, SZ_256M)));

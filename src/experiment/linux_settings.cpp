@@ -67,8 +67,15 @@ void add_sysctls(const Setting& section, const std::string& prefix, Sysctls& sys
   }
 }
 
+// Those whose limits linux-port/kernel/qdisc_limits.c can raise. Others, as sfq, have limits that are fixed.
+bool can_be_scaled(std::string_view qdisc) {
+  constexpr std::string_view kScaled[] = {"bfifo",      "codel",          "fq", "fq_codel", "pfifo",
+                                          "pfifo_fast", "pfifo_head_drop"};
+  return std::ranges::count(kScaled, qdisc) != 0;
+}
+
 // Those of Linux's own limits that would keep a link from being filled are raised.
-Sysctls raised_limits(const LinkDemand& demand, Duration interrupt_delay) {
+Sysctls raised_limits(const LinkDemand& demand, Duration interrupt_delay, std::string_view qdisc) {
   constexpr uint64_t kBytesMax = 256 << 20;  // a quarter of a kernel's memory
   constexpr uint64_t kLinuxsBuffer = 212'992;
   Sysctls sysctls;
@@ -82,7 +89,7 @@ Sysctls raised_limits(const LinkDemand& demand, Duration interrupt_delay) {
   for (const char* path : {"net/core/rmem_max", "net/core/rmem_default"})
     raise(path, {{kLinuxsBuffer, 8 * interrupt_delay}});
   // The byte queue limit takes up to 20 interrupts to open. A receiver whose answers block does not read.
-  const Duration sending_time = 20 * interrupt_delay + 4 * demand.tx_delay;
+  const Duration sending_time = can_be_scaled(qdisc) ? 20 * interrupt_delay + 4 * demand.tx_delay : 0ns;
   for (const char* path : {"net/core/wmem_max", "net/core/wmem_default"})
     raise(path, {{kLinuxsBuffer, sending_time}});
   // A writer must still block before its qdisc overflows.
@@ -192,9 +199,10 @@ LinuxSettings read_linux_settings(const Layers& section, const LinkDemand& deman
   const Setting delay = section["interrupt_delay"].or_default("8us");
   if (delay.duration() > 1s) delay.fail("is {}, but must be at most 1s.\nCheck its unit.", delay.text());
   const KernelRecipe recipe = read_recipe(section, folder);
+  const std::string qdisc = read_sysctls(section, {}).back().second;
   return {.recipe = recipe,
           .module_defaults = recipe.modules.empty() ? Sysctls{} : homa_defaults(demand, delay.duration()),
-          .sysctls = read_sysctls(section, raised_limits(demand, delay.duration())),
+          .sysctls = read_sysctls(section, raised_limits(demand, delay.duration(), qdisc)),
           .interrupt_delay = delay.duration(),
           .segmentation_offload = read_offload(section, "segmentation"),
           .receive_offload = read_offload(section, "receive")};

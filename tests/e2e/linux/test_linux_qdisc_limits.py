@@ -20,9 +20,14 @@ def burst(lab, size, **settings):
 
 # Linux's own buffer holds more small datagrams than fq takes of one flow.
 @pytest.mark.parametrize("qdisc, size",
-                         [("fq_codel", 100), ("fq", 4000), ("codel", 100), ("pfifo_fast", 100)])
+                         [("fq_codel", 100), ("fq", 4000), ("codel", 100), ("pfifo_fast", 100),
+                          ("pfifo", 100), ("bfifo", 1400), ("pfifo_head_drop", 100), ("sfq", 1400)])
 def test_a_blocking_socket_waits_before_its_qdisc_overflows(lab, qdisc, size):
     assert not (burst(lab, size, qdisc=qdisc).path / "unsent.csv").exists()
+
+
+def test_pfifo_fast_takes_the_largest_buffers(lab):
+    assert not (burst(lab, 100, qdisc="pfifo_fast", interrupt_delay="1ms").path / "unsent.csv").exists()
 
 
 def test_linuxs_own_limits_can_be_had(lab):
