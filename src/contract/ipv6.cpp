@@ -18,11 +18,11 @@ constexpr uint8_t first_byte(uint32_t header_bytes) {
   header.source = ipv6_address_of(header.ip.source);
 }
 
-void add_fragment_header(uint8_t* packet) {
+void add_fragment_header(uint8_t* packet, uint32_t id) {
   auto& ip = header_at<IpHeader>(packet);
   ip.version_and_words = first_byte(kIpv6HeadersBytesMax);
   const uint16_t offset_and_more = ip.fragment_offset() | ((ip.fragment & IpHeader::kMoreFragments) != 0);
-  header_at<FragmentHeader>(packet + sizeof(Ipv6Header)) = {ip.protocol, 0, offset_and_more, uint32_t{ip.id}};
+  header_at<FragmentHeader>(packet + sizeof(Ipv6Header)) = {ip.protocol, 0, offset_and_more, id};
 }
 
 bool to_link_form(uint8_t* packet, uint32_t bytes) {

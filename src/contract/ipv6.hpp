@@ -62,8 +62,8 @@ inline uint32_t flow_label_of(const uint8_t* packet) {
 // Adds to an IpHeader what IPv6 needs, in the room that was left behind it.
 void extend_to_ipv6(uint8_t* packet, uint32_t flow_label);
 
-// Likewise the header that says what the IpHeader of a fragment does.
-void add_fragment_header(uint8_t* packet);
+// Likewise the header that says what the IpHeader of a fragment does. That has only the low half of the id.
+void add_fragment_header(uint8_t* packet, uint32_t id);
 
 // Both change a packet's first `bytes` in place. The first is false unless they hold IPv6's headers. The
 // second leaves anything else as it is.

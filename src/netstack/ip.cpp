@@ -103,7 +103,9 @@ void Ip::send_fragments(const Draft& whole, SendOptions options) {
   const uint32_t body_bytes = whole.bytes - header.header_bytes();
   const uint32_t header_bytes = header.is_ipv6() ? kIpv6HeadersBytesMax : sizeof header;
   const uint32_t step = (mtu_ - header_bytes) / 8 * 8;
-  const uint16_t id = ++last_fragmented_id_;
+  // IPv6's receivers keep a lone fragment for a minute, so ids must not recur, even after a restart.
+  if (header.is_ipv6() && last_ipv6_id_ == 0) last_ipv6_id_ = mix(config().seed, host_, to_ps(now()));
+  const uint32_t id = header.is_ipv6() ? ++last_ipv6_id_ : ++last_fragmented_id_;
   finish_transport_checksum(whole.packet, whole.bytes);  // no NIC can, and it tells a wrong join
   for (uint32_t offset = 0; offset < body_bytes; offset += step) {
     const uint32_t bytes = std::min(step, body_bytes - offset);
@@ -113,7 +115,7 @@ void Ip::send_fragments(const Draft& whole, SendOptions options) {
     piece_header.id = id;
     piece_header.total_bytes = piece.bytes;
     piece_header.fragment = offset / 8 | (offset + bytes < body_bytes ? IpHeader::kMoreFragments : 0);
-    if (header.is_ipv6()) add_fragment_header(piece.packet);
+    if (header.is_ipv6()) add_fragment_header(piece.packet, id);
     std::memcpy(piece.body(), whole.body() + offset, bytes);
     if (options.stamped) options.sender->on_first_fragment(name_of(piece));
     send(piece, options);

@@ -312,6 +312,7 @@ class Ip final : private nic::Outlet {
   nic::SharedTails tails_;
   DelayLine& loopback_;
   Random random_;
+  uint32_t last_ipv6_id_ = 0;
   Vector<DelayLine*> inside_;  // by the sending NIC, and null until used
 
  public:

@@ -1,5 +1,4 @@
-// Puts fragmented packets together again. Incomplete ones are given up by Linux's limits, but only when a
-// later fragment arrives: a timer would keep an otherwise finished run going for 30 virtual seconds.
+// Puts fragmented packets together again. Incomplete ones are given up by Linux's limits.
 #pragma once
 
 #include "netstack/ip.hpp"
@@ -14,8 +13,8 @@ class Reassembly {
     // Valid once it is complete.
     Inbound whole() const { return {bytes_.data(), static_cast<uint32_t>(bytes_.size()), origin_}; }
 
-    Partial(Arena& arena, VirtualTime now, Inbound::Origin origin)
-        : started_(now), origin_(origin), bytes_(arena), fragments_(arena) {}
+    Partial(Arena& arena, VirtualTime deadline, Inbound::Origin origin)
+        : deadline_(deadline), origin_(origin), bytes_(arena), fragments_(arena) {}
 
    private:
     friend class Reassembly;
@@ -24,9 +23,10 @@ class Reassembly {
       Arrival arrival;
       uint32_t begin;  // within the body
       uint32_t end;
+      uint32_t run_begin;  // of those before it that came in order, and without a gap
     };
 
-    VirtualTime started_;
+    VirtualTime deadline_;
     Inbound::Origin origin_;    // kLink or kLoopback
     uint32_t last_number_ = 0;  // see fragments_from_
     uint32_t id_ = 0;
@@ -37,6 +37,7 @@ class Reassembly {
   };
 
   explicit Reassembly(Ip& ip) : ip_(ip), fragments_from_(ip.arena()) {}
+  ~Reassembly() { ip_.timers().cancel(timer_); }
 
   // Returns the packet if this fragment completes it. The caller delivers it and then calls finish().
   Partial* add(const Inbound& fragment, const Arrival& arrival);
@@ -45,17 +46,32 @@ class Reassembly {
   void finish(Partial& partial, Outcome outcome);
 
   void discard_all() {
-    while (Partial* oldest = partials_.front()) finish(*oldest, {DropReason::kDiscarded});
+    for (Family& family : families_)
+      while (Partial* oldest = family.partials.front()) finish(*oldest, {DropReason::kDiscarded});
+  }
+
+  // For a host without programs, which must not keep a finished run going. Only arrivals then end the waits.
+  void stop_timer() {
+    has_timer_ = false;
+    set_timer();
   }
 
  private:
+  struct Family {
+    List<Partial> partials;  // oldest first
+    uint64_t held_bytes = 0;
+  };
+
+  Family& family_of(const IpHeader& header) { return families_[header.is_ipv6()]; }
   Partial& partial_for(const Inbound& fragment, const Arrival& arrival);
   void count_goodput(const Partial& partial);
-  void give_up_stale();
+  void give_up_stale(VirtualTime now);
+  void set_timer();
 
   Ip& ip_;
-  List<Partial> partials_;  // oldest first
-  uint64_t held_bytes_ = 0;
+  Family families_[2];
+  bool has_timer_ = true;
+  Timer timer_ = Timer::calling<&Reassembly::give_up_stale>(this);
   Vector<uint32_t> fragments_from_;  // how many have come from each host whose stack is Linux's
 };
 

@@ -38,6 +38,7 @@ class Stack {
   Ip& ip() { return ip_; }
   tcp::Tcp& tcp() { return tcp_; }
   Datagrams& datagrams() { return datagrams_; }
+  Reassembly& reassembly() { return reassembly_; }
 
   // The CPU time of each packet that a call sends or receives.
   bool costs_time() const { return costs_time_; }  // a packet or a byte does

@@ -35,6 +35,9 @@ class NetworkStack : public Receiver {
   // After a crash, with no socket left and the NIC mute: forgets all. It may give the host another stack.
   virtual void wipe() = 0;
 
+  // The host has none left, so only what it still has to send may keep the run going.
+  virtual void note_programs_ended() {}
+
   // Ends the wait of a thread whose Thread::linux_call this is, as a signal does, and at once.
   virtual void interrupt(void* /*call*/) {}
 

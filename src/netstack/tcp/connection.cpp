@@ -54,6 +54,12 @@ void Connection::take_ipv6_options() {
   flow_label_ = draws ? ip_.draw_flow_label(local, remote, to_ps(ip_.now())) : options_.flow_label;
 }
 
+// A repeat under another label means that the peer has timed out, and that our answers may be on a dead path.
+[[gnu::noinline]] void Connection::follow_peers_label(const Segment& segment, bool is_repeat) {
+  peers_label_ = segment.flow_label;
+  if (is_repeat && congestion_.phase() != Congestion::Phase::kTimeout) choose_flow_label();
+}
+
 void Connection::open_actively(Observer& observer) {
   adopt(observer);
   state_ = State::kSynSent;
@@ -262,13 +268,13 @@ void Connection::close(bool by_reset) {
 [[gnu::noinline]] void Connection::abort(int error) {
   if (state_ != State::kSynSent)
     make_segment(board_.next(), TcpHeader::kRst)
-        .send(ip_, options_.tos, options_.ttl, options_.dont_fragment);
+        .send(ip_, options_.tos, options_.ttl, options_.dont_fragment, flow_label_);
   finish(error);
 }
 
 [[gnu::noinline]] void Connection::finish(int error, bool time_wait) {
   const Segment farewell = make_segment(board_.next(), 0);
-  tcp_.remove(*this, time_wait ? &farewell : nullptr, options_.tos);
+  tcp_.remove(*this, time_wait ? &farewell : nullptr, options_.tos, flow_label_);
   ip_.nic().forget(*this);
   stop_awaiting_room();
   out_of_order_.forget(ip_.nic().goodput());

@@ -267,6 +267,7 @@ class Connection final : public Endpoint,
   void on_timeout();
   void take_ipv6_options();
   void choose_flow_label();
+  void follow_peers_label(const Segment& segment, bool is_repeat);
   void on_probe_timer();
   void on_keep_alive_timer();
   VirtualTime keep_alive_due() const;
@@ -285,8 +286,8 @@ class Connection final : public Endpoint,
   Numbering ours_;
   Numbering theirs_;
   uint32_t timestamp_base_;
-  uint32_t flow_label_ = 0;
-  uint32_t recent_timestamp_ = 0;  // the one to echo
+  uint32_t flow_label_ = 0, peers_label_ = 0;  // the second of its last data
+  uint32_t recent_timestamp_ = 0;              // the one to echo
   VirtualTime recent_timestamp_heard_;
   VirtualTime last_heard_;
   Options options_;

@@ -87,6 +87,7 @@ bool Connection::timestamp_is_current() const { return ip_.now() - recent_timest
                      timestamp_is_current();
   if (!outside && !stale && !segment.has(TcpHeader::kSyn)) return segment.has(TcpHeader::kAck);
   if (range.end <= next && segment.payload_bytes != 0) {
+    if (segment.flow_label != peers_label_) follow_peers_label(segment, true);
     if (received_.may_hide_island(range.begin)) send_acknowledgement();
     received_.note_duplicate(range);
     quicken_acknowledgements(kQuickAcknowledgementsMax);
@@ -147,6 +148,8 @@ Verdict Connection::receive_data(const Segment& segment, Offset begin) {
     abort(ECONNRESET);
     return DropReason::kPortClosed;
   }
+  if (segment.flow_label != peers_label_) [[unlikely]]
+    follow_peers_label(segment, begin + segment.length() <= next);
   if (received_.may_hide_island(begin)) send_acknowledgement();
   if (terms_.ecn) note_marks(segment);
   counters_.data_segments_in += segment.payload_bytes != 0;

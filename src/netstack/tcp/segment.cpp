@@ -49,6 +49,7 @@ bool Segment::parse(const Inbound& packet) {
   flags = header.flags;
   ecn = packet.ip().tos & kEcnMask;
   tos = packet.ip().tos ^ ecn;
+  flow_label = flow_label_of(packet.packet);
   staged = packet.origin == Inbound::Origin::kStaging;
   payload = packet.body() + header.header_bytes();
   payload_bytes = bytes - header.header_bytes();
@@ -96,9 +97,9 @@ void Segment::write_header(uint8_t* at) const {
   }
 }
 
-void Segment::send(Ip& ip, uint8_t tos, uint8_t ttl, bool dont_fragment, uint32_t flow_label) const {
-  const Draft draft = ip.draft({source.ip, destination.ip, kProtocolTcp, tos, ttl, dont_fragment, flow_label},
-                               header_bytes());
+void Segment::send(Ip& ip, uint8_t tos, uint8_t ttl, bool dont_fragment, uint32_t own_label) const {
+  const Draft draft =
+      ip.draft({source.ip, destination.ip, kProtocolTcp, tos, ttl, dont_fragment, own_label}, header_bytes());
   write_header(draft.body());
   ip.send(draft);
 }
@@ -113,7 +114,7 @@ void send_reset(Ip& ip, const Segment& stray) {
     reset.acknowledged = stray.sequence + stray.length();
     reset.flags = TcpHeader::kRst | TcpHeader::kAck;
   }
-  reset.send(ip, stray.tos);
+  reset.send(ip, stray.tos, kDefaultTtl, true, ip.draw_flow_label(reset.source, reset.destination, 0));
 }
 
 }  // namespace slowlight::netstack::tcp

@@ -58,8 +58,7 @@ struct Segment {
   void write_header(uint8_t* at) const;
 
   // Sends a segment that has no payload.
-  void send(Ip& ip, uint8_t tos, uint8_t ttl = kDefaultTtl, bool dont_fragment = true,
-            uint32_t flow_label = 0) const;
+  void send(Ip& ip, uint8_t tos, uint8_t ttl, bool dont_fragment, uint32_t own_label) const;
 
   bool has(TcpHeader::Flag flag) const { return (flags & flag) != 0; }
   uint32_t length() const { return payload_bytes + has(TcpHeader::kSyn) + has(TcpHeader::kFin); }
@@ -86,6 +85,7 @@ struct Segment {
   uint8_t ecn = 0;      // the two bits of its IP header
   uint8_t tos = 0;      // and the other six
   bool staged = false;  // see Inbound::Origin::kStaging
+  uint32_t flow_label = 0;
   uint32_t payload_bytes = 0;
   const uint8_t* payload = nullptr;
   const Arrival* arrival = nullptr;  // unless it came by loopback

@@ -171,7 +171,7 @@ Verdict Tcp::open_passively(const Segment& syn) {
   return {};
 }
 
-[[gnu::noinline]] void Tcp::remove(Entry& entry, const Segment* farewell, uint8_t tos) {
+[[gnu::noinline]] void Tcp::remove(Entry& entry, const Segment* farewell, uint8_t tos, uint32_t flow_label) {
   connections_.remove(entry);
   PortHold* hold = std::exchange(entry.hold, nullptr);
   if (!farewell) return ports_.release(ip_.arena(), hold);
@@ -184,6 +184,7 @@ Verdict Tcp::open_passively(const Segment& syn) {
   remnant.tos = tos & ~kEcnMask;
   remnant.has_timestamps = farewell->has_timestamps;
   remnant.timestamp = farewell->timestamp;
+  remnant.flow_label = flow_label;
   remnants_.push_back(remnant);
   remnant_table_.insert(ip_.arena(), remnant);
 }
@@ -201,7 +202,7 @@ bool Tcp::answer_for(Remnant& remnant, const Segment& segment) {
     const uint32_t timestamp = remnant.timestamp + age / kTimestampTick;
     Segment{remnant.local,   remnant.remote,         remnant.sequence, remnant.acknowledged, 0,
             TcpHeader::kAck, remnant.has_timestamps, timestamp,        segment.timestamp}
-        .send(ip_, remnant.tos);
+        .send(ip_, remnant.tos, kDefaultTtl, true, remnant.flow_label);
   }
   return true;
 }

@@ -91,7 +91,7 @@ class Tcp {
   void await_fin(Connection& connection);
 
   // For Connection: it takes no more segments. If `farewell` is given, that answers them for a while.
-  void remove(Entry& entry, const Segment* farewell, uint8_t tos);
+  void remove(Entry& entry, const Segment* farewell, uint8_t tos, uint32_t flow_label);
 
   // Null unless `measure.tcp` watches this host.
   void (*log_sample)(const contract::TcpSample&) = nullptr;
@@ -105,6 +105,7 @@ class Tcp {
     uint8_t tos;
     bool has_timestamps;
     uint32_t timestamp;
+    uint32_t flow_label;
   };
 
   static Entry* find(const ChainTable<Entry>& table, Address local, Address remote);

@@ -372,6 +372,7 @@ void dispatch_threads() {
     }
     AddressSpace::leave_if_abandoned();
     if (host.faults) host.faults->settle();
+    if (host.programs_alive == 0) host.stack->note_programs_ended();
     if (host.programs_alive == 0 && host.port->config.drains && !host.has_drained) drain(host);
     if (!host.chosen) host.chosen = &choose_thread(host);
     if (is_local(*host.chosen)) break;

@@ -117,8 +117,7 @@ class LinuxSocket final : public File {
  private:
   long set_tos(int level, int tos) {
     if (level == SOL_IPV6 && tos == -1) tos = 0;
-    if (names_priority(tos, asked_tos_)) program_tos_ = 0;
-    asked_tos_ = tos;
+    if (names_priority(tos, std::exchange(asked_tos_[level == SOL_IPV6], tos))) program_tos_ = 0;
     return write_tos(level, tos);
   }
 
@@ -141,7 +140,8 @@ class LinuxSocket final : public File {
       descriptors().give_back(new_fd);
       return fd;
     }
-    File* accepted = new LinuxSocket(static_cast<int>(fd), program_tos_, orders_writes_);
+    auto* accepted = new LinuxSocket(static_cast<int>(fd), program_tos_, orders_writes_);
+    accepted->asked_tos_ = asked_tos_;
     accepted->flags |= new_flags & SOCK_NONBLOCK;
     return descriptors().install_aside(accepted, new_flags & SOCK_CLOEXEC, new_fd);
   }
@@ -171,7 +171,7 @@ class LinuxSocket final : public File {
   KernelDescriptor* descriptor_;  // null once the last close has begun
   library_watched watched_{};
   uint8_t program_tos_;
-  uint8_t asked_tos_ = 0;
+  std::array<uint8_t, 2> asked_tos_{};  // for IPv4 and IPv6
   bool orders_writes_;
   VirtualTime written_until_;
 };

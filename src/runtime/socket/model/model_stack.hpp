@@ -21,6 +21,7 @@ struct ModelStack final : NetworkStack {
   [[gnu::hot]] void end_activation() override { layers.end_activation(); }
   bool holds_unsent() override { return timers().has_any_to_hold(); }
   void wipe() override { layers.wipe(); }
+  void note_programs_ended() override { layers.reassembly().stop_timer(); }
   long make_socket(int domain, int type, int protocol, File*& made) override;
   long ioctl(uint32_t request, uintptr_t argument) override;
   std::span<const Builtin> files() const override;
