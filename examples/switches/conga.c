@@ -3,6 +3,9 @@
 // Each port estimates its load. A packet's tag collects the highest load on its way, the rack at its end
 // remembers that, and packets in the other direction carry it back. Each flowlet takes the uplink whose path
 // is the least loaded. As in the paper, a path is known only by its first link.
+//
+// The defaults suit faster links than the paper's, which has a flowlet gap of 500 us, a load that decays
+// within 160 us, and 10 ms of memory.
 #include <stdlib.h>
 
 #include "ecmp.h"
@@ -58,12 +61,14 @@ static uint32_t route(const struct switch_device* s, const struct switch_packet*
   __auto_type flowlet = &flowlets[hash_of(key_of(p)) % FLOWLETS];
   if (flowlet->last == 0 || s->now - flowlet->last > gap || !is_among(flowlet->port, ports, count)) {
     const struct rack* far = switch_rack_state(s, p->destination_rack);
-    for (uint32_t i = 0, least = LEVELS, equals = 0; i < count; ++i) {
+    const uint32_t before = flowlet->last != 0 ? flowlet->port : SWITCH_NONE;  // which wins a tie
+    for (uint32_t i = 0, least = 2 * LEVELS, equals = 0; i < count; ++i) {
       const struct metric known = far->to[ports[i]];
       uint32_t load = load_of(s, ports[i], 0);
       if (known.load > load && s->now - known.at_us * (int64_t)1000000 < memory) load = known.load;
-      if (load < least) least = load, equals = 0;
-      if (load == least && rand() % ++equals == 0) flowlet->port = ports[i];
+      const uint32_t rank = 2 * load + (ports[i] != before);
+      if (rank < least) least = rank, equals = 0;
+      if (rank == least && rand() % ++equals == 0) flowlet->port = ports[i];
     }
   }
   flowlet->last = s->now;

@@ -187,6 +187,7 @@ void read_own_switches(const Setting& switches, const Topology& topology, const 
   std::map<std::string, rdma::AskedParameters> asked;  // by file
   for_each_own([&](const SwitchGroup& group, const Setting&, TierSettings& tier) {
     follow_traits(codes.instance_for(group.nodes.front()), group, topology, tier);
+    check_marks_can_come(group, settings, topology);
     for (const NodeId node : group.nodes)
       asked[tier.own->file].merge(CodedSwitch(codes, topology, node).start(tier.own->parameters));
   });

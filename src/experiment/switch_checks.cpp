@@ -73,39 +73,9 @@ uint64_t queue_bytes_max(const SwitchSettings& settings, const PortSettings& por
   }
   accounts += (has_lossy ? 1 : 0) - std::min(accounts, accounts_min);
   const BufferRule rule(settings, topology, node);
+  if (has_lossy && tier.own && tier.own->manages_buffer) return rule.all_bytes + headroom;
   const double left = static_cast<double>(rule.all_bytes) / std::pow(1 + tier.shared_buffer->alpha, accounts);
   return rule.all_bytes - static_cast<uint64_t>(left) + headroom;
-}
-
-void check_marks_can_come(const SwitchGroup& group, const SwitchSettings& settings,
-                          const Topology& topology) {
-  const bool is_shared = settings.tiers[group.place].shared_buffer.has_value();
-  for (const PortSettings& port : settings.tiers[group.place].ports) {
-    if (!port.ecn) continue;
-    for (const Setting& ecn : group.keys_at(port.rate)["ecn"].items()) {
-      uint32_t marked = ecn["priorities"] ? 0 : UINT8_MAX;
-      for (const Setting& item : ecn["priorities"].items()) marked |= 1U << item.integer(0, kPriorities - 1);
-      // Beside others, the headers' queue is no reason to mark.
-      const bool is_for_headers = port.trim && marked == 1U << port.trim->priority;
-      if (port.trim && !is_for_headers) marked &= ~(1U << port.trim->priority);
-      const uint64_t least = ecn["min"].bytes(0, UINT64_MAX);
-      uint64_t longest = 0;
-      for (const NodeId node : group.nodes) {
-        for (uint32_t left = marked; left != 0 && longest <= least; left &= left - 1)
-          longest =
-              std::max(longest, queue_bytes_max(settings, port, topology, node, std::countr_zero(left)));
-      }
-      if (least < longest) continue;
-      ecn["min"].fail(
-          "is {0}, but with this `{1}` no queue of a {2} port in {3} gets longer than {4}, so it would "
-          "mark nothing.\nLower it, raise `{1}`, or set `ecn: off` for those ports.",
-          format_bytes(least),
-          is_for_headers ? "header_buffer"
-          : is_shared    ? "shared_buffer"
-                         : "port_buffer",
-          format_rate(port.rate), group.name, format_bytes(longest));
-    }
-  }
 }
 
 // Headers that one switch has cut need their queue at the others too, so it is enough that any can cut.
@@ -144,6 +114,37 @@ void check_pauses_are_obeyed(const SwitchGroup& group, const SwitchSettings& set
 
 }  // namespace
 
+void check_marks_can_come(const SwitchGroup& group, const SwitchSettings& settings,
+                          const Topology& topology) {
+  const bool is_shared = settings.tiers[group.place].shared_buffer.has_value();
+  for (const PortSettings& port : settings.tiers[group.place].ports) {
+    if (!port.ecn) continue;
+    for (const Setting& ecn : group.keys_at(port.rate)["ecn"].items()) {
+      uint32_t marked = ecn["priorities"] ? 0 : UINT8_MAX;
+      for (const Setting& item : ecn["priorities"].items()) marked |= 1U << item.integer(0, kPriorities - 1);
+      // Beside others, the headers' queue is no reason to mark.
+      const bool is_for_headers = port.trim && marked == 1U << port.trim->priority;
+      if (port.trim && !is_for_headers) marked &= ~(1U << port.trim->priority);
+      const uint64_t least = ecn["min"].bytes(0, UINT64_MAX);
+      uint64_t longest = 0;
+      for (const NodeId node : group.nodes) {
+        for (uint32_t left = marked; left != 0 && longest <= least; left &= left - 1)
+          longest =
+              std::max(longest, queue_bytes_max(settings, port, topology, node, std::countr_zero(left)));
+      }
+      if (least < longest) continue;
+      ecn["min"].fail(
+          "is {0}, but with this `{1}` no queue of a {2} port in {3} gets longer than {4}, so it would "
+          "mark nothing.\nLower it, raise `{1}`, or set `ecn: off` for those ports.",
+          format_bytes(least),
+          is_for_headers ? "header_buffer"
+          : is_shared    ? "shared_buffer"
+                         : "port_buffer",
+          format_rate(port.rate), group.name, format_bytes(longest));
+    }
+  }
+}
+
 void check_switch_settings(const std::vector<SwitchGroup>& groups, const SwitchSettings& settings,
                            const Topology& topology) {
   std::map<std::string, std::vector<TierSettings>> under;  // by the path of each layer
@@ -158,7 +159,7 @@ void check_switch_settings(const std::vector<SwitchGroup>& groups, const SwitchS
     for (const NodeId node : group.nodes) check_buffer(group.keys, settings, topology, node);
   }
   for (const SwitchGroup& group : groups) {
-    check_marks_can_come(group, settings, topology);
+    if (!is_on(group.keys["own"])) check_marks_can_come(group, settings, topology);
     check_pauses_are_obeyed(group, settings, topology);
   }
   check_trims_can_come(groups, settings, topology);

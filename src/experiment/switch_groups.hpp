@@ -30,4 +30,7 @@ std::vector<Rate> port_rates(const Topology& topology, const std::vector<NodeId>
 void check_switch_settings(const std::vector<SwitchGroup>& groups, const SwitchSettings& settings,
                            const Topology& topology);
 
+// A part of that, which for a group with own code has to wait until the code has been read.
+void check_marks_can_come(const SwitchGroup& group, const SwitchSettings& settings, const Topology& topology);
+
 }  // namespace slowlight

@@ -38,9 +38,13 @@ bool Admission::make_shared_room(const Packet& packet, Queues queues, Workspace&
   return draw(packet, missing, queues, workspace);
 }
 
-bool Admission::draw(const Packet& packet, uint64_t bytes, Queues rivals, Workspace& workspace) {
-  std::function<bool(const Packet&)> is_exempt;
-  if (has_pfc_priority(packet)) is_exempt = [this](const Packet& rival) { return is_lossless(rival); };
+bool Admission::draw(const Packet& packet, uint64_t bytes, Queues rivals, Workspace& workspace,
+                     const Lottery::Exemption& is_spared) {
+  Lottery::Exemption is_exempt = is_spared;
+  if (has_pfc_priority(packet))
+    is_exempt = [&](uint32_t place) {
+      return is_lossless(queues_.at(place)) || (is_spared && is_spared(place));
+    };
   const auto losers = workspace.lottery.draw(packet, bytes, queues_, ports_[rivals.port], rivals.priorities,
                                              salt_, is_exempt);
   for (const Lottery::Rival& loser : losers) push_out_(rivals.port, loser.place, packet.time, workspace);

@@ -97,8 +97,9 @@ class Admission : SwitchView {
   bool make_room(const Packet& packet, uint32_t port, Workspace& workspace);
 
   // For one whose queue counts as full: pushes as many bytes out of that, unless it loses.
-  bool displace(const Packet& packet, uint32_t port, Workspace& workspace) {
-    return draw(packet, packet.bytes, {port, 1U << packet.priority()}, workspace);
+  bool displace(const Packet& packet, uint32_t port, const Lottery::Exemption& is_in_another,
+                Workspace& workspace) {
+    return draw(packet, packet.bytes, {port, 1U << packet.priority()}, workspace, is_in_another);
   }
 
   // Takes room that is sure to be there.
@@ -148,7 +149,8 @@ class Admission : SwitchView {
   }
 
   bool make_shared_room(const Packet& packet, Queues queues, Workspace& workspace);
-  bool draw(const Packet& packet, uint64_t bytes, Queues rivals, Workspace& workspace);
+  bool draw(const Packet& packet, uint64_t bytes, Queues rivals, Workspace& workspace,
+            const Lottery::Exemption& is_spared = {});
   uint64_t bytes_in(Queues queues) const;
   Queues longest_queue(uint32_t priorities) const;
 

@@ -114,7 +114,7 @@ void FullSwitch::obey_pause(const Packet& frame, uint32_t port, Workspace& works
   count_arrival(packet, workspace);
   if (!has_faulty_input_) return true;
   const auto reason = loss_of(packet);
-  if (reason) workspace.drop(packet, node_, *reason);
+  if (reason) workspace.drop(network_.topology, packet, node_, *reason);
   return !reason;
 }
 
@@ -124,7 +124,7 @@ void FullSwitch::obey_pause(const Packet& frame, uint32_t port, Workspace& works
     return port_paused_by(packet);
   if (!survives_link(packet, workspace) || !take_hop(packet, workspace)) return kNoPort;
   const uint32_t port = router_.route(packet, workspace);
-  if (port == kNoPort) workspace.drop(packet, node_, DropReason::kNoRoute);
+  if (port == kNoPort) workspace.drop(network_.topology, packet, node_, DropReason::kNoRoute);
   return port;
 }
 

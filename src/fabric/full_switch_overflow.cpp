@@ -31,12 +31,14 @@ void FullSwitch::push_out(uint32_t port, uint32_t place, VirtualTime now, Worksp
   measure(port, now, workspace);
   admission_.release(queues_.at(place), port);
   if (own_) own_->note_leaving(port, place, false);
+  const VirtualTime arrived = queues_.at(place).time;
   losers_.emplace_back(take_back(ports_[port], place, now, workspace), port);
-  if (own_) own_->lose(losers_.back().first, port, workspace);
+  if (own_) own_->lose(losers_.back().first, port, arrived, workspace);
 }
 
 void FullSwitch::turn_away(Loser loser, Workspace& workspace) {
-  const auto& [packet, port] = loser;
+  auto& [packet, port] = loser;
+  if (own_) own_->note_turned_away(packet, port, workspace);
   PortSample* sample = measure(port, packet.time, workspace);
   const auto& trim = extras_[port].rules.settings->trim;
   const bool trims = trim && packet.has(Packet::kTrimmable) && !admission_.is_lossless(packet);
@@ -48,7 +50,7 @@ void FullSwitch::turn_away(Loser loser, Workspace& workspace) {
   }
   if (!(trims && join(header, port, workspace)) && !(trim && trim->returns && send_back(header, workspace))) {
     if (sample != nullptr) ++sample->drops;
-    return workspace.drop(packet, node_, DropReason::kQueueFull);
+    return workspace.drop(network_.topology, packet, node_, DropReason::kQueueFull);
   }
   counts_.trims += trims;
   if (sample != nullptr) sample->trims += trims;

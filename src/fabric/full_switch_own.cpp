@@ -53,15 +53,16 @@ void FullSwitch::arrive_at_own(Packet& packet, Workspace& workspace) {
   const switch_verdict verdict = own_->admit(packet, port, workspace);
   if (verdict == SWITCH_DROP) {
     if (PortSample* sample = measure(port, packet.time, workspace)) ++sample->drops;
-    return workspace.drop(packet, node_, DropReason::kQueueFull);
+    return workspace.drop(network_.topology, packet, node_, DropReason::kQueueFull);
   }
-  if (verdict == SWITCH_TRIM || (verdict == SWITCH_FULL && !admission_.displace(packet, port, workspace))) {
+  const auto is_in_another = [this](uint32_t place) { return !own_->is_beside_arrival(place); };
+  if (verdict == SWITCH_TRIM ||
+      (verdict == SWITCH_FULL && !admission_.displace(packet, port, is_in_another, workspace))) {
     losers_.emplace_back(packet, port);
   } else {
     let_in(packet, port, workspace);
   }
   turn_losers_away(packet.time, workspace);
-  own_->end_arrival(workspace);
 }
 
 // A message may push a packet out, whose `lost` may ask for more.
@@ -69,7 +70,7 @@ void FullSwitch::obey_own(VirtualTime now, Workspace& workspace) {
   for (size_t next = 0; next < own_->messages.size(); ++next) {
     auto [message, port] = own_->messages[next];
     if (port == kNoPort) {
-      workspace.drop(message, node_, DropReason::kNoRoute);
+      workspace.drop(network_.topology, message, node_, DropReason::kNoRoute);
     } else {
       if (!join(message, port, workspace)) losers_.emplace_back(message, port);
       turn_losers_away(now, workspace);

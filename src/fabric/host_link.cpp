@@ -88,7 +88,7 @@ bool HostLink::is_lost(const Packet& packet, Workspace& workspace) const {
       packet.destination != nic_
           ? DropReason::kNoRoute
           : network_.faults.loses(network_.topology.uplink(nic_).reverse, packet.id(), packet.time);
-  if (reason) workspace.drop(packet, node_of(host_of(nic_)), *reason);
+  if (reason) workspace.drop(network_.topology, packet, node_of(host_of(nic_)), *reason);
   return reason.has_value();
 }
 

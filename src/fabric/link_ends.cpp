@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "fabric/own_packets.hpp"
-
 namespace slowlight {
 
 void trace(const Network& network, Workspace& workspace, const Packet& packet, TraceEvent event) {
@@ -11,8 +9,7 @@ void trace(const Network& network, Workspace& workspace, const Packet& packet, T
   if (!is_sampled(packet.id()) && (event.time < settings.from || event.time >= settings.to)) return;
   event.sequence = packet.sequence;
   event.source = packet.source;
-  event.destination =
-      packet.has(Packet::kForRack) ? NicId{receiver_of(network.topology, packet).number} : packet.destination;
+  event.destination = logged_destination(network.topology, packet);
   event.bytes = packet.bytes;
   event.tos = packet.tos;
   workspace.records.trace.push_back(event);

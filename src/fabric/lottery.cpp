@@ -47,7 +47,7 @@ class LastArrivals {
 
 std::span<const Lottery::Rival> Lottery::draw(const Packet& packet, uint64_t bytes, const QueueStore& store,
                                               const SwitchPort& port, uint32_t priorities, uint64_t salt,
-                                              const std::function<bool(const Packet&)>& is_exempt) {
+                                              const Exemption& is_exempt) {
   const uint64_t own = draws::ticket(salt, packet.id(), packet.bytes);
   bool is_alone = true;
   uint64_t seen_bytes = 0;
@@ -56,7 +56,7 @@ std::span<const Lottery::Rival> Lottery::draw(const Packet& packet, uint64_t byt
   for (uint32_t seen = 0; !last.empty() && (seen < kRivals || seen_bytes < bytes);) {
     const uint32_t place = last.take_place();
     const Packet& rival = store.at(place);
-    if (is_exempt && is_exempt(rival)) continue;
+    if (is_exempt && is_exempt(place)) continue;
     ++seen;
     is_alone &= rival.flow == packet.flow;
     seen_bytes += rival.bytes;

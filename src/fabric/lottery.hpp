@@ -28,12 +28,14 @@ class Lottery {
     uint32_t bytes = 0;
   };
 
+  using Exemption = std::function<bool(uint32_t place)>;
+
   // Draws `packet` against the last arrivals in the port's queues of `priorities`, which has a bit for each.
   // Returns those that must go to free `bytes`, or none if the packet loses. They last until the next draw.
   // Packets that are exempt take no part.
   std::span<const Rival> draw(const Packet& packet, uint64_t bytes, const QueueStore& store,
                               const SwitchPort& port, uint32_t priorities, uint64_t salt,
-                              const std::function<bool(const Packet&)>& is_exempt = {});
+                              const Exemption& is_exempt = {});
 
  private:
   std::vector<Rival> beaten_;

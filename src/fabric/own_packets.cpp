@@ -140,7 +140,10 @@ void fill_message(Network& network, Packet& packet, const switch_message& messag
   packet.tos = message.priority << 5;
   packet.ttl = contract::kDefaultTtl;
   packet.flags |= Packet::kReturned | Packet::kTagged;
-  if (is_sampled(packet.id()) || network.experiment.trace.packets == PacketTrace::kAll)
+  const TraceSettings& trace = network.experiment.trace;
+  const NodeId receiver = receiver_of(network.topology, packet);
+  if (is_sampled(packet.id()) || trace.packets == PacketTrace::kAll ||
+      std::ranges::binary_search(trace.hosts, HostId{receiver.number}))
     packet.flags |= Packet::kTraced;
   IpHeader ip{.version_and_words = IpHeader::kPlain,
               .tos = packet.tos,
@@ -148,7 +151,7 @@ void fill_message(Network& network, Packet& packet, const switch_message& messag
               .fragment = IpHeader::kDontFragment,
               .ttl = packet.ttl,
               .protocol = contract::kProtocolUdp};
-  if (receiver_of(network.topology, packet) < network.topology.hosts()) {
+  if (receiver < network.topology.hosts()) {
     ip.source = nic_address(nic_of(HostId{message.from}, message.nic));
     ip.destination = nic_address(packet.destination);
     if (message.destination_port == rdma::kRocePort || message.destination_port == rdma::kExtendedPort)

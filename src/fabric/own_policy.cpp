@@ -33,6 +33,7 @@ uint32_t OwnPolicy::ask(uint32_t hook, uint32_t subject, VirtualTime now, Worksp
   workspace_ = &workspace;
   sent_before_hook_ = sent_;
   code_.device().now = to_ps(now);
+  if (now >= rates_until_) show_rates();
   code_.device().free_bytes = tier_.shared_buffer ? static_cast<int64_t>(admission_.buffer.free_bytes()) : 0;
   switch_call& question = code_.question();
   question.subject = subject;
@@ -50,6 +51,15 @@ uint32_t OwnPolicy::ask_about(Packet& packet, uint32_t hook, uint32_t port, uint
   const uint32_t result = ask(hook, port, now, workspace);
   if (question.changed != 0) take_changes(shared_, packet, question.packet, question.changed);
   return result;
+}
+
+void OwnPolicy::show_rates() {
+  rates_until_ = kNever;
+  for (uint32_t port = 0; port < ports_.size(); ++port) {
+    const RateSpell spell = network_.faults.rate_spell(first_port_ + port, now_);
+    code_.device().ports[port].rate = static_cast<int64_t>(spell.rate.bits_per_second);
+    rates_until_ = std::min(rates_until_, spell.until);
+  }
 }
 
 void OwnPolicy::show_port(uint32_t port) {
@@ -110,25 +120,22 @@ switch_verdict OwnPolicy::admit(Packet& packet, uint32_t port, Workspace& worksp
     fail(error);
   }
   if (verdict != SWITCH_TRIM && verdict != SWITCH_DROP)
-    passed_ = {packet, port, queue, verdict == SWITCH_MARK};
+    passed_ = {packet.id(), packet.flags, queue, verdict == SWITCH_MARK};
   return verdict;
 }
 
 bool OwnPolicy::note_queued(uint32_t port, uint32_t place) {
-  const Packet& packet = queues_.at(place);
-  const bool has_passed =
-      passed_ && passed_->packet.id() == packet.id() && passed_->packet.flags == packet.flags;
+  const bool has_passed = passed_ && passed_->is(queues_.at(place));
   lanes_.add(port, place, has_passed ? OwnQueues::Note{passed_->queue, true} : OwnQueues::Note{});
   note_ready(port);
   show_port(port);
   return has_passed && std::exchange(passed_, {})->gets_mark;
 }
 
-void OwnPolicy::end_arrival(Workspace& workspace) {
-  if (!passed_) return;
-  Passed passed = *std::exchange(passed_, {});
-  leaving_ = {passed.queue, true};
-  lose(passed.packet, passed.port, workspace);
+void OwnPolicy::note_turned_away(Packet& packet, uint32_t port, Workspace& workspace) {
+  if (!passed_ || !passed_->is(packet)) return;
+  leaving_ = {std::exchange(passed_, {})->queue, true};
+  lose(packet, port, packet.time, workspace);
 }
 
 void OwnPolicy::note_leaving(uint32_t port, uint32_t place, bool is_sent) {
@@ -146,12 +153,16 @@ bool OwnPolicy::depart(Packet& packet, uint32_t port, VirtualTime now, Workspace
   return false;
 }
 
-void OwnPolicy::lose(Packet& packet, uint32_t port, Workspace& workspace) try {
+void OwnPolicy::lose(Packet& packet, uint32_t port, VirtualTime arrived, Workspace& workspace) {
   show_port(port);
-  if (leaving_.was_admitted && has(SWITCH_HOOK_LOST))
-    ask_about(packet, SWITCH_HOOK_LOST, port, leaving_.queue, packet.time, workspace);
-} catch (const TransportError& error) {
-  fail(error);
+  if (!leaving_.was_admitted || !has(SWITCH_HOOK_LOST)) return;
+  const VirtualTime now = std::exchange(packet.time, arrived);
+  try {
+    ask_about(packet, SWITCH_HOOK_LOST, port, leaving_.queue, now, workspace);
+  } catch (const TransportError& error) {
+    fail(error);
+  }
+  packet.time = now;
 }
 
 void OwnPolicy::receive(Packet& message, Workspace& workspace) {
@@ -270,6 +281,7 @@ void OwnPolicy::load(Decoder& decoder) {
     throw DecodeError("a switch's checkpoint does not fit its code");
   timers_.clear();
   timer_times_.clear();
+  rates_until_ = kTimeZero;
   for (const auto& [time, number] : timers) set_timer(number, time);
   lanes_.load(decoder);
   for (uint32_t port = 0; port < ports_.size(); ++port) note_ready(port);

@@ -28,13 +28,14 @@ class OwnPolicy final : SwitchView, CodedSwitch {
   bool routes(const Packet& packet, std::span<const LinkId> links) const;
   uint32_t route(Packet& packet, std::span<const LinkId> links, Workspace& workspace);
 
-  // Unless the verdict turns the packet away, end_arrival() follows once it has been queued or has lost.
+  // Unless the verdict turns the packet away, it then comes to note_queued() or note_turned_away().
   switch_verdict admit(Packet& packet, uint32_t port, Workspace& workspace);
-  void end_arrival(Workspace& workspace);
+  bool is_beside_arrival(uint32_t place) const { return lanes_.queue_at(place) == passed_.value().queue; }
+  void note_turned_away(Packet& packet, uint32_t port, Workspace& workspace);
 
   // The packet has left its queue. True if it is to be marked.
   bool depart(Packet& packet, uint32_t port, VirtualTime now, Workspace& workspace);
-  void lose(Packet& packet, uint32_t port, Workspace& workspace);
+  void lose(Packet& packet, uint32_t port, VirtualTime arrived, Workspace& workspace);
 
   void receive(Packet& message, Workspace& workspace);
 
@@ -61,8 +62,10 @@ class OwnPolicy final : SwitchView, CodedSwitch {
  private:
   // A packet that has passed `admit`, and is in no queue yet.
   struct Passed {
-    Packet packet;
-    uint32_t port = 0;
+    bool is(const Packet& packet) const { return packet.id() == id && packet.flags == flags; }
+
+    uint64_t id = 0;
+    uint16_t flags = 0;  // which tell it from its own header
     uint16_t queue = 0;
     bool gets_mark = false;
   };
@@ -75,6 +78,7 @@ class OwnPolicy final : SwitchView, CodedSwitch {
   uint32_t ask(uint32_t hook, uint32_t subject, VirtualTime now, Workspace& workspace);
   uint32_t ask_about(Packet& packet, uint32_t hook, uint32_t port, uint32_t queue, VirtualTime now,
                      Workspace& workspace);
+  void show_rates();
   switch_verdict check_verdict(uint32_t verdict, uint32_t hook, const Packet& packet, uint32_t port) const;
   bool may_take(uint32_t port, std::span<const LinkId> shortest) const;
   void fail(const rdma::TransportError& error);
@@ -89,6 +93,7 @@ class OwnPolicy final : SwitchView, CodedSwitch {
   std::unordered_map<uint32_t, VirtualTime> timer_times_;  // by number
   uint64_t sent_ = 0, received_ = 0;                       // messages, since time zero
   bool has_failed_ = false;
+  VirtualTime rates_until_ = kTimeZero;  // those that the code is shown
 
   // These last for one step of the switch.
   Workspace* workspace_ = nullptr;  // null in `start`

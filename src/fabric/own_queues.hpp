@@ -36,6 +36,7 @@ class OwnQueues {
   uint8_t ready(uint32_t port) const { return ports_[port].ready; }
 
   void set_held(uint32_t port, uint32_t queue, bool is_held);
+  uint32_t queue_at(uint32_t place) const { return entries_[place].note.queue; }
   uint32_t bytes_in(uint32_t port, uint32_t queue) const { return ports_[port].queues[queue].bytes; }
 
   // load() follows the store's restore, and throws DecodeError.

@@ -38,7 +38,8 @@ void PlainSwitch::drain(SwitchPort& port, VirtualTime horizon, Workspace& worksp
   const auto losers =
       workspace.lottery.draw(packet, missing, queues_, port, rules_.sharing_with(packet), salt_);
   for (const Lottery::Rival& loser : losers) {
-    workspace.drop(take_back(port, loser.place, packet.time, workspace), node_, DropReason::kQueueFull);
+    workspace.drop(network_.topology, take_back(port, loser.place, packet.time, workspace), node_,
+                   DropReason::kQueueFull);
   }
   return !losers.empty();
 }
@@ -53,7 +54,7 @@ inline void PlainSwitch::accept(Packet& packet, SwitchPort& port, Workspace& wor
     if (!rules_.marks_at_dequeue) mark(packet, port, rules_);
     push(port, packet);
   } else {
-    workspace.drop(packet, node_, DropReason::kQueueFull);
+    workspace.drop(network_.topology, packet, node_, DropReason::kQueueFull);
     return;
   }
   note_accepted(packet, rules_, workspace);

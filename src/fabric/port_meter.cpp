@@ -13,7 +13,8 @@ PortMeter::PortMeter(const MeasureSettings& settings, LinkId link)
       sample_(blank(kTimeZero)) {}
 
 bool PortMeter::is_worth_keeping() const {
-  const bool is_still = sample_.start >= still_from_ && sample_.busy == Duration{};
+  const bool is_still =
+      sample_.start >= still_from_ && sample_.busy == Duration{} && sample_.paused != Duration{};
   return sample_ != blank(sample_.start) && !is_still;
 }
 
@@ -43,7 +44,7 @@ void PortMeter::advance(VirtualTime now, const SwitchPort& port, bool paused, Wo
     if (is_worth_keeping()) workspace.port_samples.push_back(sample_);
     rest_.marks += sample_.marks;
     rest_.trims += sample_.trims;
-    const bool idle = port.busy_until <= now_ && ((port.occupied == 0 && !paused) || now_ >= still_from_);
+    const bool idle = port.busy_until <= now_ && (paused ? now_ >= still_from_ : port.occupied == 0);
     if (idle || now_ >= settings_.to) now_ = settings_.interval_start(now);
     sample_ = blank(now_);
     if (settings_.busiest != 0 &&

@@ -1,7 +1,8 @@
 // Measures one switch port, interval by interval. It has no timer: it is told the time before each change.
 //
 // A paused port is worth a sample even when nothing happens to it, but a deadlock lasts for ever. So samples
-// end once the port has stood still for a while, and their number follows the traffic and not the time.
+// end once a paused port has stood still for a while. Nothing in a row would say that of a queue which a
+// switch's own code holds, so that has all its samples.
 #pragma once
 
 #include "experiment/measure_settings.hpp"

@@ -13,6 +13,7 @@ SharedBuffer::SharedBuffer(const SwitchSettings& settings, const std::vector<Fau
   if (tier.pfc) {
     resume_offset_bytes_ = tier.pfc->resume_offset_bytes;
     lossless_ = tier.pfc->priorities;
+    free_headroom_bytes_ = static_cast<int64_t>(settings.headroom_total(topology, node));
     for (const LinkId port : topology.links_of(node)) {
       const LinkId input = topology.link(port).reverse;
       inputs_.emplace_back().headroom_bytes_max = std::min<uint64_t>(

@@ -176,7 +176,7 @@ void SwitchElement::prefetch(size_t arrivals) const {
     if (packet.has(Packet::kPause)) return port_paused_by(packet);
     count_arrival(packet, workspace);
     if (!take_hop(packet, workspace)) return kNoPort;
-    if (port == kNoPort) workspace.drop(packet, node_, DropReason::kNoRoute);
+    if (port == kNoPort) workspace.drop(network_.topology, packet, node_, DropReason::kNoRoute);
     return port;
   };
   const auto prefetch_port = [&](uint32_t port) {

@@ -123,7 +123,7 @@ class SwitchElement {
       --packet.ttl;
       return true;
     }
-    workspace.drop(packet, node_, DropReason::kTtlExpired);
+    workspace.drop(network_.topology, packet, node_, DropReason::kTtlExpired);
     return false;
   }
 

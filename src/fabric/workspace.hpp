@@ -12,6 +12,12 @@
 
 namespace slowlight {
 
+// As the trace and the drops name it.
+inline NicId logged_destination(const Topology& topology, const Packet& packet) {
+  return packet.has(Packet::kForRack) ? NicId{topology.uplink(packet.destination).to.number}
+                                      : packet.destination;
+}
+
 struct Workspace {
   Outbox outbox;
   Segment records;
@@ -32,9 +38,10 @@ struct Workspace {
   std::vector<PortSample> port_samples;
   size_t port_samples_kept = 0;  // by the last pruning
 
-  [[gnu::noinline]] void drop(const Packet& packet, NodeId node, DropReason reason) {
-    records.drops.push_back({packet.time, packet.sequence, node, packet.source, packet.destination,
-                             packet.bytes, packet.tos, reason});
+  [[gnu::noinline]] void drop(const Topology& topology, const Packet& packet, NodeId node,
+                              DropReason reason) {
+    records.drops.push_back({packet.time, packet.sequence, node, packet.source,
+                             logged_destination(topology, packet), packet.bytes, packet.tos, reason});
     dropped.push_back(packet);
     note_end(packet.time);
   }

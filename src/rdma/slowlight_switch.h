@@ -63,7 +63,7 @@ struct switch_packet {
 
 // A packet is in a queue after `admit` and before `depart`, but during neither.
 struct switch_port {
-  int64_t rate;             // without faults
+  int64_t rate;             // at present, which a fault may lower; in `start`, the cable's own
   int64_t latency;          // of its cable
   uint32_t leads_to;        // a tier
   uint32_t neighbour;       // that host's or switch's number
@@ -91,8 +91,8 @@ enum switch_verdict {
   SWITCH_MARK,  // likewise, and it is marked if it is ECN-capable. This needs `.marks`.
   SWITCH_TRIM,  // it is cut to its header, or dropped if it may not be trimmed. This needs switch.trim.
   SWITCH_DROP,
-  // Its queue counts as full. As in a full buffer, lots are drawn among it and the last few to have come, and
-  // the loser is trimmed or dropped. So no sender wins by its phase.
+  // Its queue counts as full. As in a full buffer, lots are drawn among it and the last few to have come to
+  // that queue, and the loser is trimmed or dropped. So no sender wins by its phase.
   SWITCH_FULL,
 };
 

@@ -38,12 +38,14 @@ void nic_call_hook(uint32_t hook, const struct switch_device* d, struct switch_c
 
 // The ports' states follow the ports, and the racks' follow those.
 void* switch_port_state(const struct switch_device* d, uint32_t port) {
-  if (d->port_state_bytes == 0 || port >= d->port_count) return NULL;
+  if (d->port_state_bytes == 0 || port >= d->port_count)
+    return nic_fail("switch_port_state needs `.port_state_bytes`, and a port that the switch has"), NULL;
   return (char*)&d->ports[d->port_count] + port * d->port_state_bytes;
 }
 
 void* switch_rack_state(const struct switch_device* d, uint32_t rack) {
-  if (d->rack_state_bytes == 0 || rack >= d->racks) return NULL;
+  if (d->rack_state_bytes == 0 || rack >= d->racks)
+    return nic_fail("switch_rack_state needs `.rack_state_bytes`, and a rack that the network has"), NULL;
   return (char*)&d->ports[d->port_count] + d->port_count * d->port_state_bytes + rack * d->rack_state_bytes;
 }
 

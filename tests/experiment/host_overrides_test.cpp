@@ -85,8 +85,8 @@ TEST_F(HostOverrides, each_stack_takes_its_own_settings) {
 
 TEST_F(HostOverrides, the_command_line_can_change_a_sysctl) {
   const HostSettings settings = read("{stack: linux, linux: {sysctl: {net.core.default_qdisc: fq}}}",
-                                     {"host.linux.sysctl.net.core.default_qdisc=sfq"});
-  EXPECT_THAT(own_sysctls(settings), ElementsAre(Pair("net/core/default_qdisc", "sfq")));
+                                     {"host.linux.sysctl.net.core.default_qdisc=codel"});
+  EXPECT_THAT(own_sysctls(settings), ElementsAre(Pair("net/core/default_qdisc", "codel")));
 }
 
 TEST_F(HostOverrides, what_would_have_no_effect_is_refused) {

@@ -17,7 +17,7 @@ FRAGMENTS = """
     time.sleep(0.001)
     for id, place in pieces:
         body = id.to_bytes(4, "big") * 62
-        ends = (socket.inet_pton(socket.AF_INET6, "2001:2::1") + socket.inet_pton(socket.AF_INET6, "2001:2::2")
+        ends = (b"".join(socket.inet_pton(socket.AF_INET6, f"2001:2::{host}") for host in (1, 2))
                 if six else bytes([198, 18, 0, 1, 198, 18, 0, 2]))
         summed = ends + struct.pack("!6H", 17, 256, 1, 9, 256, 0) + body
         whole = struct.pack("!4H", 1, 9, 256, -int.from_bytes(summed, "big") %% 0xffff or 0xffff) + body

@@ -27,7 +27,8 @@ static HOOK(admit) {
     case 4: return packets / zero;
     case 5: while (!zero) {}
     case 6: assert(packets < 20);
-    case 7: return *(int*)switch_port_state(s, port);
+    case 7: return ((int*)switch_port_state(s, port))[zero + 512] != 0 && zero;
+    case 12: return *(int*)(long)zero;
     case 8: return switch_parameter("late", 0, 0, 1);
     case 9: return SWITCH_MARK;
     case 10: return packets < 30 ? SWITCH_TRIM : SWITCH_PASS;
@@ -87,7 +88,8 @@ def test_its_ports_and_verdicts_are_obeyed(lab, deed, column):
 
 @pytest.mark.parametrize("deed, words", [
     (1, "not among its choices"), (2, "no verdict of `depart`"), (3, "reached outside its memory in `admit`"),
-    (4, "divided by zero"), (5, "over 10 million steps"), (6, "failed: packets < 20"), (7, "null pointer"),
+    (4, "divided by zero"), (5, "over 10 million steps"), (6, "failed: packets < 20"), (12, "null pointer"),
+    (7, "switch_port_state needs"),
     (8, "late after `start`"), (9, ".marks = 1"), (10, "without switch.trim"), (11, "PFC protects")])
 def test_a_bug_fails_the_run_by_name_however_it_is_placed(lab, deed, words):
     settings = doing(lab, deed, **(PFC if deed == 11 else {}))

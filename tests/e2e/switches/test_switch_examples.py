@@ -84,3 +84,42 @@ def test_programs_get_what_a_switch_has_written_and_sent(lab):
     assert printed == ["b'hullo'\n", "b'seen'\n"]
     assert [(row["switch"], row["sent"]) for row in output.table("switch-messages.csv")] == [("tor0", "1")]
     slowlight("verify", output.path)
+
+
+@pytest.mark.parametrize("variant", ["ugal", "direct"])
+@pytest.mark.parametrize("link", ["sw0.0<>sw0.1", "sw0.0<>sw1.3"], ids=["local", "global"])
+def test_ugal_leaves_a_dead_link(lab, variant, link):
+    output = example(lab, "dragonfly.yaml", f"variant={variant}", "stop=20ms",
+                     f"faults=[{{link: {link}, down: true, at: 1us, reroute: 1us}}]")
+    assert output.summary["flows"]["finished"] == 72
+    assert {row["reason"] for row in output.table("drops.csv.zst")} <= {"queue_full", "discarded"}
+
+
+def with_conga(lab, *programs, **settings):
+    shutil.copytree(EXAMPLES, lab.inputs, dirs_exist_ok=True)
+    settings["switch"] = {"own": {"code": "conga.c"}, **settings.get("switch", {})}
+    return lab.run(experiment(*programs, **settings))
+
+
+def test_conga_treats_a_slowed_link_as_it_does_a_slow_one(lab):
+    def share(rate, faults):
+        links = [["0-3", "a"], ["4-7", "b"], ["b", ["s0", "s1"]], ["a", "s1"],
+                 {"between": ["a", "s0"], "rate": rate}]
+        graph = {"hosts": 8, "switches": ["a", "b", "s0", "s1"], "links": links}
+        output = with_conga(lab, program("all", "rdma", "{index}", "{flows}"), topology={"graph": graph},
+                            switch={"shared_buffer": {}, "pfc": {}}, host={"rdma": {}}, faults=faults,
+                            traffic={"sizes": "200kB", "load": 0.3, "duration": "3ms"},
+                            measure={"ports": ["a>s0", "a>s1"], "interval": "1s"})
+        sent = {row["port"]: int(row["bytes"]) for row in output.table("ports.csv")}
+        return sent["a>s0"] / sum(sent.values())
+    slowed = share("100Gbps", [{"link": "a<>s0", "rate": "25Gbps", "at": "1us"}])
+    assert slowed == pytest.approx(share("25Gbps", []), abs=0.04) and slowed < 0.25
+
+
+def test_conga_keeps_a_flow_on_its_path_unless_another_is_better(lab):
+    code = """import socket, time
+end = socket.socket(type=socket.SOCK_DGRAM)
+for _ in range(40): end.sendto(b'x', ('h4', 9)), time.sleep(0.001)"""
+    output = with_conga(lab, program(0, "/usr/bin/python3", "-Sc", code), topology=fat_tree(1, 2, 4),
+                        measure={"ports": "tor0", "interval": "1s"})
+    assert [row["packets"] for row in output.table("ports.csv") if ">agg" in row["port"]] == ["40"]
