@@ -6,5 +6,4 @@
 - **Fix:** A standby's writes wait from when it has opened its copy, unless the run was aborted.
 - **Test:** `tests/faults/test_standby.py`, `test_a_standby_waits_for_room_for_the_results`
 - **Cost:** None.
-- **What remains:** A standby that has no room even for its term does not take over.
-- **What remains is shown by:** `tests/faults/known_bugs/recovery/standby-aborts-at-once-on-a-full-disk`
+- **Fix, later:** A standby that had no room even for its term still did not take over. Its writes now wait from when it has lost its coordinator. The test is `test_a_standby_waits_for_room_for_its_term`.

@@ -90,6 +90,11 @@ class StandbyProcess final : private Follower::Network {
   }
 
   bool has_run() { return folder_.ledger().status_of(kRunFile).has_value(); }
+  bool has_epochs() {
+    return std::ranges::any_of(folder_.ledger().list(""), [](const std::string& name) {
+      return name.ends_with(".manifest") || name.ends_with(".segments");
+    });
+  }
   const std::optional<Outcome>& final_end() const { return settings_.final_end; }
   const transport::NetAddress& listen() const { return listen_; }
   const std::string& coordinator_host() const { return coordinator_host_; }
@@ -99,8 +104,8 @@ class StandbyProcess final : private Follower::Network {
   void close_folder(bool is_refused) {
     folder_.ledger().sync("");
     folder_.check_in_place();
-    const bool never_began = is_refused && settings_.term.run == 0 && !load_manifest(folder_.ledger(), 0);
-    if (never_began || !has_run()) folder_.undo();
+    const bool may_be_void = (is_refused && settings_.term.run == 0) || !has_run();
+    if (may_be_void && !has_epochs()) folder_.undo();
   }
 
   Follower::Settings open_folder() {
@@ -121,7 +126,7 @@ class StandbyProcess final : private Follower::Network {
       if (LocalDisk(path).list("").size() > 1 || !std::ranges::all_of(ledger.list(""), is_left_by_a_start))
         refuse("other files");
       fs::permissions(path, fs::perms::owner_all);  // Nothing here tells who could read the originals.
-      folder_.mark().note_storing_files();
+      folder_.mark().begin_attempt();
     }
     fs::permissions(ledger.path(), fs::perms::owner_all);  // as of an earlier coordinator
     const std::string status = shown(path, "status");
@@ -158,10 +163,21 @@ class StandbyProcess final : private Follower::Network {
   void tick(WallDuration elapsed) {
     if (options_.launched && has_login_ended() && !follower_.has_pact())
       follower_.end({Outcome::Status::kAborted, "the coordinator's login has ended"});
+    watch_room(elapsed);
     follower_.tick(elapsed);
-    watch_disk(elapsed);
+    if (without_room_ == 0s) watch_disk(elapsed);  // Such a wait is no hang.
     if (!follower_.wants_connection()) return;
     for (const auto& [name, place] : places_) seeker_.dial(place);
+  }
+
+  // While it follows, a wait would hold up the run. Afterwards there may be nobody else to go on.
+  void watch_room(WallDuration elapsed) {
+    const WallDuration patience = follower_.policy().join_timeout;
+    const std::string complaint = folder_.room().complaint();
+    if (!complaint.empty() && without_room_ == 0s)
+      notify(fmt::format("{}. It goes on if room is made within {:g} s", complaint, to_seconds(patience)));
+    without_room_ = complaint.empty() ? 0s : without_room_ + elapsed;
+    folder_.room().let_writes_wait(follower_.may_take_over() && without_room_ <= patience);
   }
 
   void watch_disk(WallDuration elapsed) {
@@ -228,6 +244,7 @@ class StandbyProcess final : private Follower::Network {
 
   transport::ConnectionPtr coordinator_;
   std::string coordinator_host_;
+  WallDuration without_room_{};
   bool is_stopped_ = false;  // by a signal
 };
 
@@ -262,6 +279,12 @@ Outcome run_standby(const StandbyOptions& options) {
     return *end;
   }
   if (verdict.leaves_folder || (verdict.end && !process->has_run())) {
+    if (!verdict.leaves_folder && process->has_epochs()) {
+      return {Outcome::Status::kRefused,
+              fmt::format("the run has ended, and {}/{}/{} is missing. The epochs there are kept. `slowlight "
+                          "resume` mends it from a worker's copy, or copy it from the coordinator's folder.",
+                          options.output.string(), kLedgerFolder, kRunFile)};
+    }
     if (verdict.end->status != Outcome::Status::kComplete) return *verdict.end;
     return {Outcome::Status::kRefused, "the run was over before this standby had a copy."};
   }
@@ -292,7 +315,9 @@ Outcome run_standby(const StandbyOptions& options) {
                 .followed = verdict.followed});
   // What has ended the run may also keep its results from being written, as a full disk does.
   const bool was_cut_short = verdict.end && verdict.end->status != Outcome::Status::kComplete;
-  return was_cut_short && outcome.status == Outcome::Status::kRefused ? *verdict.end : outcome;
+  if (!was_cut_short || outcome.status != Outcome::Status::kRefused) return outcome;
+  std::fprintf(stderr, "slowlight standby: no results were written here: %s\n", outcome.reason.c_str());
+  return *verdict.end;
 }
 
 }  // namespace slowlight

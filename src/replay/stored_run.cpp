@@ -26,8 +26,14 @@ History history_in(const Path& folder) {
     throw InputError("{} holds no run. Name an output folder of `slowlight run`, with its {}/ folder.",
                      folder.string(), kLedgerFolder);
   }
-  const bool is_cut_short =
-      summary.is_object() && summary.value("virtual_ns", int64_t{0}) > to_ns(history->end());
+  const int64_t shown_ns = summary.is_object() ? summary.value("virtual_ns", int64_t{0}) : -1;
+  // A `resume` may have learnt of later epochs, and been stopped before it had run them again.
+  if (const EpochNumber sound = history->unproven.empty() ? 0 : *history->unproven.begin();
+      sound > 0 && shown_ns > 0 && to_ns(history->epochs[sound - 1].end) >= shown_ns) {
+    history->epochs.keep_first(sound);
+    history->unproven.clear();
+  }
+  const bool is_cut_short = shown_ns > to_ns(history->end());
   if (!history->unproven.empty() || is_cut_short) {
     throw InputError(
         "epoch {1} in {0}/{2} is missing or damaged. `slowlight resume {0}` mends it.", folder.string(),

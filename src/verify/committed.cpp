@@ -1,11 +1,11 @@
 // Reads committed/ far enough to tell that `resume` and `replay` would find all of it: the chain of
 // manifests, the segments that each lists, and the copies of the files that programs read. Each epoch must
 // start from the very state in which the last one ended, and the last end in that of hosts.csv.
+#include <fcntl.h>
 #include <unistd.h>
 #include <xxhash.h>
 
 #include <cereal/types/tuple.hpp>
-#include <fstream>
 #include <map>
 #include <set>
 
@@ -91,24 +91,7 @@ class Committed {
       throw BadRecord("committed/ is missing, so the run can be neither mended nor replayed");
     const auto run = parse<StoredRun>(content_of("run"));
     find_joined();
-    const Replacements replaced = replacements();
-    uint64_t previous = run.id;
-    StoredManifest last;
-    int64_t epochs = 0;
-    for (TableReader row(record_.folder / "epochs.csv", "epoch,start_ns,end_ns"); row.next(); ++epochs) {
-      const std::string name = fmt::format("{:06}.manifest", epochs);
-      const auto replacement = replaced.find({epochs, previous});
-      const ChainedManifest manifest =
-          replacement != replaced.end() ? replacement->second : manifest_in(name);
-      const StoredManifest before = std::exchange(last, manifest.first);
-      expect_whole(last.previous == std::exchange(previous, manifest.second), name);
-      if (last.has_seams() && (epochs == 0 || before.has_seams()) && last.at_start != before.at_end)
-        throw BadRecord("epoch {} went on from another attempt than the one before it", epochs);
-      row.expect(row.integer(2) == last.end_ps / 1000, "the committed epoch ends at {} ns",
-                 last.end_ps / 1000);
-      check_segments(last);
-      check_copies(last.pins);
-    }
+    const auto [last, epochs] = check_epochs(run.id);
     if (last.has_seams() && last.at_end.hosts != hash_of_hosts())
       throw BadRecord("hosts.csv is not what the committed epochs come to");
     check_copies(without_closed_precautions(run.pins));
@@ -120,10 +103,55 @@ class Committed {
   }
 
  private:
+  struct OtherEnd : BadRecord {
+    using BadRecord::BadRecord;
+  };
   struct Part {
     std::string file;
     uint64_t offset = 0, bytes = 0;
   };
+
+  // Returns the last, and how many there are. A `resume` that was stopped may have taken a longer history,
+  // and left the tables of the one that it replaced.
+  std::pair<StoredManifest, int64_t> check_epochs(uint64_t run) {
+    std::vector<std::string> records = records_of_replacements();
+    try {
+      return check_chain(run, replacements(records));
+    } catch (const OtherEnd&) {
+      while (record_.summary.status != "complete" && !records.empty()) {
+        records.pop_back();
+        try {
+          return check_chain(run, replacements(records));
+        } catch (const BadRecord&) {  // The first finding stands.
+        }
+      }
+      throw;
+    }
+  }
+
+  std::pair<StoredManifest, int64_t> check_chain(uint64_t previous, const Replacements& replaced) {
+    StoredManifest last;
+    int64_t epochs = 0;
+    for (TableReader row(record_.folder / "epochs.csv", "epoch,start_ns,end_ns"); row.next(); ++epochs) {
+      const auto replacement = replaced.find({epochs, previous});
+      const ChainedManifest manifest = replacement != replaced.end()
+                                           ? replacement->second
+                                           : manifest_after(previous, epochs, row.integer(2));
+      const StoredManifest before = std::exchange(last, manifest.first);
+      previous = manifest.second;
+      if (last.has_seams() && (epochs == 0 || before.has_seams()) && last.at_start != before.at_end)
+        throw BadRecord("epoch {} went on from another attempt than the one before it", epochs);
+      try {
+        row.expect(row.integer(2) == last.end_ps / 1000, "the committed epoch ends at {} ns",
+                   last.end_ps / 1000);
+      } catch (const BadRecord& error) {
+        throw OtherEnd("{}", error.what());
+      }
+      check_segments(last);
+      check_copies(last.pins);
+    }
+    return {last, epochs};
+  }
 
   static void expect_whole(bool condition, std::string_view name) {
     if (!condition) throw BadRecord("committed/{} is missing or damaged", name);
@@ -140,7 +168,7 @@ class Committed {
   }
 
   // Old epochs' files lie one after another in *.joined, behind a record of their names and lengths, and the
-  // length of that. If it lacks the hash that its name has, their own files count, where those are left.
+  // length of that. What such a file cannot give must be found elsewhere.
   void find_joined() {
     for (const Path& path : std::filesystem::directory_iterator(folder_)) {
       if (path.extension() != ".joined") continue;
@@ -149,17 +177,12 @@ class Committed {
         continue;
       }
       try {
-        const Bytes whole = read_file(path);
-        const uint64_t size = whole.size(), length = parse<uint64_t>(whole.substr(0, 8));
+        const uint64_t size = file_size(path), length = parse<uint64_t>(read_part({path, 0, 8}));
         expect_whole(length <= size - 8, path.string());
-        const ByteView index = ByteView(whole).substr(8, length);
         uint64_t offset = 8 + length;
-        const uint64_t hash = checksum(index) ^ checksum(ByteView(whole).substr(offset));
-        const bool is_sound = path.filename().string().find(fmt::format("-{:016x}.", hash)) != Bytes::npos;
-        for (const auto& [name, bytes] :
-             parse<std::vector<std::pair<std::string, uint64_t>>>(content_of(path.string(), index))) {
-          const bool has_other = !is_sound && (joined_.contains(name) || exists(folder_ / name));
-          if (offset <= size && bytes <= size - offset && !has_other) joined_[name] = {path, offset, bytes};
+        for (const auto& [name, bytes] : parse<std::vector<std::pair<std::string, uint64_t>>>(
+                 content_of(path.string(), read_part({path, 8, length})))) {
+          if (offset <= size && bytes <= size - offset) joined_.emplace(name, Part{path, offset, bytes});
           offset += bytes;
         }
       } catch (const BadRecord&) {
@@ -167,16 +190,28 @@ class Committed {
     }
   }
 
+  // Short if it cannot be read.
   static Bytes read_part(const Part& part) {
     Bytes bytes(part.bytes, '\0');
-    std::ifstream file(part.file, std::ios::binary);
-    file.seekg(static_cast<std::streamoff>(part.offset)).read(bytes.data(), std::ssize(bytes));
-    bytes.resize(file.gcount());
+    const Fd file = open_file(part.file, O_RDONLY);
+    bytes.resize(std::max<ssize_t>(0, pread(file.get(), bytes.data(), bytes.size(), off_t(part.offset))));
     return bytes;
   }
 
+  // Its own file, and those in joined ones. A mended folder has several, as has a backup that is reused.
+  std::vector<Bytes> copies_of(const std::string& name) const {
+    std::vector<Bytes> copies;
+    if (is_regular_file(folder_ / name)) try {
+        copies.push_back(read(name));
+      } catch (const Error&) {
+        if (!joined_.contains(name)) throw;
+      }
+    for (auto [part, last] = joined_.equal_range(name); part != last; ++part)
+      copies.push_back(read_part(part->second));
+    return copies;
+  }
+
   Bytes read(const std::string& name) const {
-    if (const auto part = joined_.find(name); part != joined_.end()) return read_part(part->second);
     expect_whole(is_regular_file(folder_ / name), name);
     return read_file(folder_ / name);
   }
@@ -193,20 +228,37 @@ class Committed {
     return decompress(frame, frame.size() * kExpansionMax);
   }
 
-  ChainedManifest manifest_in(const std::string& name) const {
-    const Bytes content = content_of(name);
-    return {parse<StoredManifest>(content), checksum(content)};
+  // Of several, one that ends at `end_ns`.
+  ChainedManifest manifest_after(uint64_t previous, int64_t epoch, int64_t end_ns) const {
+    const std::string name = fmt::format("{:06}.manifest", epoch);
+    std::optional<ChainedManifest> found;
+    for (const Bytes& copy : copies_of(name)) {
+      try {
+        const Bytes content = content_of(name, copy);
+        ChainedManifest manifest{parse<StoredManifest>(content), checksum(content)};
+        if (manifest.first.previous == previous && (!found || found->first.end_ps / 1000 != end_ns))
+          found = std::move(manifest);
+      } catch (const BadRecord&) {  // Another may be sound.
+      }
+    }
+    expect_whole(found.has_value(), name);
+    return found.value();
   }
 
   // A `resume` that runs damaged epochs again lists their new manifests in INCARNATION.replaced.
-  Replacements replacements() const {
-    std::map<int64_t, std::string> files;
+  std::vector<std::string> records_of_replacements() const {
+    std::vector<std::string> names;
     for (const Path& path : std::filesystem::directory_iterator(folder_)) {
-      if (path.extension() == ".replaced")
-        files[std::strtol(path.stem().c_str(), nullptr, 10)] = path.filename();
+      if (path.extension() == ".replaced") names.push_back(path.filename());
     }
+    std::ranges::sort(names, {},
+                      [](const std::string& name) { return std::strtol(name.c_str(), nullptr, 10); });
+    return names;
+  }
+
+  Replacements replacements(const std::vector<std::string>& records) const {
     Replacements manifests;
-    for (const auto& [incarnation, name] : files) {
+    for (const std::string& name : records) {
       const auto [model, listed] = parse<std::pair<uint32_t, std::vector<ChainedManifest>>>(content_of(name));
       for (const auto& [manifest, stands_for] : listed)
         manifests[{manifest.epoch(), manifest.previous}] = {
@@ -233,13 +285,14 @@ class Committed {
       closed_ = "a private file that a program wrote";
       return;
     }
-    const Bytes file = read(name);
-    ByteView rest = file;
-    for (const auto& [bytes, expected] : manifest.segments) {
-      expect_whole(bytes <= rest.size() && checksum(rest.substr(0, bytes)) == expected, name);
-      rest.remove_prefix(bytes);
-    }
-    expect_whole(rest.empty(), name);
+    const auto is_sound = [&](ByteView rest) {
+      for (const auto& [bytes, expected] : manifest.segments) {
+        if (bytes > rest.size() || checksum(rest.substr(0, bytes)) != expected) return false;
+        rest.remove_prefix(bytes);
+      }
+      return rest.empty();
+    };
+    expect_whole(std::ranges::any_of(copies_of(name), is_sound), name);
   }
 
   // The experiment's texts. Since model 11 the record lists their file. It has them too, unless they are
@@ -287,7 +340,7 @@ class Committed {
 
   const Record& record_;
   const Path folder_;
-  std::map<std::string, Part> joined_;
+  std::multimap<std::string, Part> joined_;
   bool has_closed_joined_ = false;
   std::set<std::string> copies_;
   std::string closed_;  // one of their originals

@@ -77,6 +77,37 @@ TEST_F(Fork, a_longer_history_with_fewer_epochs_is_adopted) {
   EXPECT_EQ(reach_ns(), 12);
 }
 
+TEST_F(Fork, sound_epochs_give_way_only_to_records_that_reach_as_far) {
+  commit(other_ledger, worker, 2, "abcdefghijkl", 3);
+  const std::string third = RunFolder(kImportedRun.id).segment(2, {1, 2}, 0);
+  const Bytes segment = worker.read_or_none(third);
+  worker.remove(third);
+  EXPECT_EQ(take().conflict, "");
+  EXPECT_THAT(survey_history(ledger)->unproven, testing::IsEmpty());
+  EXPECT_EQ(reach_ns(), 8);
+  store_file(worker, third, segment);
+  take();
+  EXPECT_EQ(reach_ns(), 12);
+}
+
+TEST_F(Fork, records_without_their_manifests_say_how_far_a_worker_reaches) {
+  commit(other_ledger, worker, 2, "abcdefghijklmnopqrstuvwxyz0123", 3);
+  worker.remove(RunFolder(kImportedRun.id).manifests());
+  EXPECT_EQ(to_ns(take().reaches.at(&worker)), 30 - 3 * kUnsettledMax);
+  worker = other_worker.clone();
+  EXPECT_THAT(take().reaches, testing::IsEmpty());
+}
+
+TEST_F(Fork, a_standby_takes_no_damaged_epoch_for_its_own_sound_one) {
+  other_ledger = ledger.clone();
+  const Manifest third = load_manifest(ledger, 2).value();
+  other_ledger.append(segments_file(third), "damage");
+  other_ledger.append(manifest_file(4), "damage");
+  set_record_aside(ledger, manifest_file(2));
+  copy(other_ledger);
+  EXPECT_EQ(reach_ns(), 8);
+}
+
 TEST_F(Fork, a_shorter_one_is_compared_once) {
   EXPECT_THAT(meet("abcdef").notes, testing::ElementsAre(HasSubstr("the two agree")));
   EXPECT_EQ(reach_ns(), 8);

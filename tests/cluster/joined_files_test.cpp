@@ -27,6 +27,7 @@ void add_epochs(Disk& disk, EpochNumber first, EpochNumber end, Contents& stored
     for (const std::string& name : {segments_file({epoch}), manifest_file(epoch)}) {
       ASSERT_TRUE(store_file(disk, name, "the bytes of " + name));
       stored[name] = "the bytes of " + name;
+      disk.join_before(name);
     }
   }
 }
@@ -47,8 +48,6 @@ TEST(JoinedFiles, are_few_and_behave_as_the_files_that_they_hold) {
     mend_file(disk, manifest_file(epoch), stored[manifest_file(epoch)] = "mended");
     disk.remove(manifest_file(epoch + 1));
     stored.erase(manifest_file(epoch + 1));
-    EXPECT_TRUE(disk.rename(manifest_file(epoch + 2), fmt::format("aside{}", epoch)));
-    stored[fmt::format("aside{}", epoch)] = stored.extract(manifest_file(epoch + 2)).mapped();
   }
   EXPECT_EQ(contents_of(disk), stored);
   add_epochs(disk, 400, 450, stored);
@@ -108,6 +107,57 @@ TEST(JoinedFiles, a_damaged_one_gives_way_to_the_files_beside_it) {
   stored.erase(manifest_file(0));
   add_epochs(reader, 6, 20, stored);
   EXPECT_EQ(contents_of(reader), stored);
+}
+
+TEST(JoinedFiles, mending_one_writes_no_other) {
+  SimulatedEpochDisk disk;
+  Contents stored;
+  add_epochs(disk, 0, 10, stored);
+  SimulatedDisk plain = disk.clone();
+  Contents expected = contents_of(plain);
+  mend_file(disk, manifest_file(1), expected[manifest_file(1)] = "mended");
+  EXPECT_EQ(contents_of(plain = disk.clone()), expected);
+  add_epochs(disk, 10, 20, stored);
+  EXPECT_EQ(disk.read_whole(manifest_file(1)), "mended");
+}
+
+TEST(JoinedFiles, give_the_records_their_room) {
+  struct Tight : SimulatedDisk {
+    bool is_short_of_room(uint64_t) override { return is_short; }
+    bool is_short = false;
+  };
+  Joining<Tight> disk;
+  disk.epochs_per_join = 10;
+  Contents stored;
+  add_epochs(disk, 0, 15, stored);
+  EXPECT_EQ(disk.clone().list("").size(), 2 + 2 * 15);
+  disk.is_short = true;
+  add_epochs(disk, 15, 25, stored);
+  EXPECT_EQ(disk.clone().list("").size(), 2 + 2 * 15);
+  disk.is_short = false;
+  add_epochs(disk, 25, 45, stored);
+  EXPECT_EQ(disk.clone().list("").size(), 2 * 4 + 2 * 15);
+  EXPECT_EQ(contents_of(disk), stored);
+}
+
+TEST(JoinedFiles, one_that_cannot_be_read_is_not_taken_for_missing_and_can_be_mended) {
+  struct Scratched : SimulatedDisk {
+    std::optional<Bytes> read(const std::string& name, uint64_t offset, uint64_t bytes_max) override {
+      if (name.starts_with(bad)) throw Unreadable("a bad sector");
+      return SimulatedDisk::read(name, offset, bytes_max);
+    }
+    std::string bad = "none";
+  };
+  Joining<Scratched> disk;
+  disk.epochs_per_join = 3;
+  Contents stored;
+  add_epochs(disk, 0, 10, stored);
+  disk.bad = "000000-manifest-";
+  disk.list("");
+  EXPECT_THROW(disk.read_whole(manifest_file(1)), Unreadable);
+  for (const EpochNumber epoch : {0, 1, 2})
+    mend_file(disk, manifest_file(epoch), stored[manifest_file(epoch)]);
+  EXPECT_EQ(contents_of(disk), stored);
 }
 
 TEST(JoinedFiles, a_reader_follows_another_process_and_a_closed_file_stays_closed) {

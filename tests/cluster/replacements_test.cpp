@@ -39,7 +39,8 @@ void resume(Disk& ledger) {
     replacements.add(ledger, history.epochs[epoch], incarnation, {}, {{start}, {history.epochs[epoch].end}},
                      segments);
   }
-  if (!history.unproven.empty()) history.take_replacements(replacements.commit(ledger, incarnation, {}));
+  if (!history.unproven.empty())
+    history.take_replacements(replacements.commit(ledger, incarnation, {}, history.damaged_records));
   remove_strays(ledger, history);
   while (!history.is_complete()) commit_next(ledger, history, incarnation);
   remove_strays(ledger, history);

@@ -158,7 +158,7 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
     RunCourse::fail(std::move(outcome));
   }
   void conclude(Outcome outcome, bool) override { leave(outcome); }
-  void tidy(std::optional<RunId>, std::function<void()> then) override {
+  void tidy(const Outcome&, std::optional<RunId>, std::function<void()> then) override {
     world_.after(world_.lag(20ms), life, std::move(then));
   }
   Latecomers latecomers() const override { return Latecomers::kPossible; }

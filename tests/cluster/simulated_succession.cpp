@@ -116,7 +116,7 @@ class SimulatedSuccession::Leading final : WorkerNetwork,
     all_.report_.mendings += std::exchange(has_doubted_, false) && doubts_folder();
   }
   void conclude(Outcome outcome, bool) override { leave(outcome); }
-  void tidy(std::optional<RunId>, std::function<void()> then) override {
+  void tidy(const Outcome&, std::optional<RunId>, std::function<void()> then) override {
     executor_.run(
         JobQueue::kBulk, [] {}, [then](const JobResult&) { then(); });
   }

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/scratch_folder.hpp"
+#include "cluster/run/run_contents.hpp"
 
 namespace slowlight {
 namespace {
@@ -13,6 +14,13 @@ TEST(StoredInputs, a_kernel_of_an_earlier_model_gives_way_to_todays) {
   EXPECT_EQ(stored.with_stored_parts({}, {.image = "today's"}).image, "stored");
   for (stored.inputs.model = 2; stored.inputs.model < kModel; ++stored.inputs.model)
     EXPECT_EQ(stored.with_stored_parts({}, {.image = "today's"}).image, "today's");
+}
+
+TEST(StoredInputs, an_unfinished_run_cannot_go_on_with_such_a_kernel) {
+  Experiment experiment;
+  EXPECT_EQ(what_is_not_todays(experiment, {}), "");
+  experiment.host.kernel.emplace();
+  EXPECT_THAT(what_is_not_todays(experiment, {}), testing::HasSubstr("Linux"));
 }
 
 TEST(StoredInputs, what_an_earlier_model_read_from_above_its_folder_is_in_the_working_folder) {

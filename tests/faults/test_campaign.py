@@ -18,6 +18,12 @@ from record import rows
 from stage import PATIENT, TIMEOUT, TIMEOUT_S
 
 
+@pytest.fixture(autouse=True)
+def joins(monkeypatch):
+    """As a long run has them."""
+    monkeypatch.setenv("SLOWLIGHT_TEST_JOINS", "3")
+
+
 @pytest.mark.parametrize("sync", ["strict", "causal"])
 def test_kills_one_after_another_and_at_once(stage, expected, sync):
     stage.run(4, "--set", f"sync={sync}")

@@ -209,7 +209,6 @@ bool ExperimentSource::reads_otherwise(const Path& folder, const History& histor
   const auto& traffic = stored->inputs.experiment.traffic;
   if (stored->inputs.model < 14 && traffic && traffic->has_waits()) return true;
   if (stored->inputs.model < 7) return false;  // its settings were converted, and so cannot be compared
-  if (!stored->has_usable_kernels() && !kernels_of(stored->inputs.experiment.host).empty()) return false;
   const LoadedExperiment today = ExperimentSource(folder, stored).resolved({}, InputFiles::direct());
   // The run's own programs go on with the hints that they were written for.
   const auto unhinted = [](Experiment experiment) {

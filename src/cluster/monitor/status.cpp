@@ -181,8 +181,9 @@ void read_summary(const Path& output, RunStatus& status) {
 }
 
 // The summary is behind the ledger for a moment after each commit, and for as long as `resume` rebuilds it.
-void catch_up(Disk& ledger, RunStatus& status) {
-  const auto newest = load_newest_manifest(ledger, kTimeZero + std::chrono::nanoseconds(status.committed_ns));
+void catch_up(Disk& ledger, RunStatus& status, bool is_under_way) {
+  const auto newest =
+      load_newest_manifest(ledger, kTimeZero + std::chrono::nanoseconds(status.committed_ns), is_under_way);
   // An epoch may have no length.
   if (!newest || std::pair(to_ns(newest->end), newest->timing.recoveries) <=
                      std::pair(status.committed_ns, status.recoveries))
@@ -220,7 +221,7 @@ RunStatus ask_status(const Path& output) {
   RunStatus status;
   const auto roster = has_standby ? std::nullopt : survey(folder, status.partitions);
   read_summary(output, status);
-  catch_up(ledger, status);
+  catch_up(ledger, status, has_coordinator);
   const bool has_ended = status.state == "complete" || (status.state == "aborted" && !has_standby);
   if (has_ended && !(has_coordinator && !has_standby && folder.read_whole(kRosterFile))) {
     status.partitions.clear();

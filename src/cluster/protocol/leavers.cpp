@@ -34,9 +34,9 @@ void Leavers::release_if(const std::function<bool(const RunWorkers::Member&)>& m
   std::erase_if(leaving_, [&](WorkerId worker) {
     if (!workers_.members().contains(worker)) return true;  // It was lost first.
     if (pool_.is_needed(worker) || !may_go(workers_.members().at(worker))) return false;
-    log_.notify(
-        workers_.name(worker) +
-        (untaken.empty() ? " has left" : fmt::format(" has left, and nobody could take its {}", untaken)));
+    const std::string_view kept = pool_.has_untaken_records(worker) ? "records of later epochs" : untaken;
+    log_.notify(workers_.name(worker) +
+                (kept.empty() ? " has left" : fmt::format(" has left, and nobody could take its {}", kept)));
     workers_.remove(worker);
     pool_.give_back(worker, untaken.empty());
     return true;

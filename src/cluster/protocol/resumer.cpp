@@ -173,6 +173,9 @@ void Resumer::end_round(const Round& round) {
     for (const WorkerId worker : disk.workers) {
       (disk.problem.empty() ? failed_ : answered_).erase(worker);
       (disk.problem.empty() ? answered_ : failed_).insert(worker);
+      const auto reach = round.findings.reaches.find(&disk);
+      reach == round.findings.reaches.end() ? void(reaches_.erase(worker))
+                                            : void(reaches_[worker] = reach->second);
     }
     if (!disk.problem.empty() && stage_ != Stage::kStopped)
       tell_once(fmt::format("the copies on {} are left out for now: {}", disk.name, disk.problem));

@@ -99,6 +99,9 @@ class Resumer final : private DiskReader {
   bool needs(WorkerId worker) const override {
     return stage_ != Stage::kWatching || !answered_.contains(worker);
   }
+  bool has_left_records(WorkerId worker) const override {
+    return stage_ == Stage::kWatching && reaches_.contains(worker) && reaches_.at(worker) > running_->end();
+  }
   bool has_news() const;
   void wait(bool is_due);
   std::shared_ptr<Round> begin_round(bool with_workers);
@@ -130,6 +133,7 @@ class Resumer final : private DiskReader {
   WallDuration since_round_{};  // began or ended
   std::set<WorkerId> answered_;
   std::set<WorkerId> failed_;
+  std::map<WorkerId, VirtualTime> reaches_;  // as in Findings
   std::set<std::string> told_;
 };
 

@@ -274,7 +274,9 @@ void Worker::store_results(const message::RunEpoch& run, const std::shared_ptr<E
     if (has_shifted) books_ = {};
     put_in_order(result->segment);
     stored->segment = pack_segment(std::exchange(result->segment, {}));
-    if (to_commit) store_file(state_, name, stored->segment);
+    if (!to_commit) return;
+    store_file(state_, name, stored->segment);
+    state_.join_before(name);
   };
   in_background(JobQueue::kCommit, std::move(store), [this, stored] { reply(std::move(*stored)); });
 

@@ -129,7 +129,7 @@ void WorkerPool::give_back(WorkerId worker, bool has_handed_on) {
 void WorkerPool::dismiss_if_due(WorkerId worker) {
   const Member& member = workers_.at(worker);
   if (!member.has_given_notice || member.borrower || is_needed(worker)) return;
-  const message::Dismiss dismiss{member.has_handed_on};
+  const message::Dismiss dismiss{member.has_handed_on && !has_untaken_records(worker)};
   disks_.erase(disks_.find(workers_.extract(worker).mapped().machine.disk));
   send(worker, {.body = dismiss});
 }
@@ -139,9 +139,15 @@ bool WorkerPool::is_needed(WorkerId worker) const {
   return std::ranges::any_of(readers_, [&](const DiskReader* reader) { return reader->needs(worker); });
 }
 
+bool WorkerPool::has_untaken_records(WorkerId worker) const {
+  return std::ranges::any_of(readers_,
+                             [&](const DiskReader* each) { return each->has_left_records(worker); });
+}
+
 void WorkerPool::remove_reader(const DiskReader& reader) {
   if (readers_.erase(&reader) == 0) return;
-  for (auto& [id, member] : workers_) member.has_handed_on &= !reader.needs(id);
+  for (auto& [id, member] : workers_)
+    member.has_handed_on &= !reader.needs(id) && !reader.has_left_records(id);
 }
 
 std::vector<WorkerId> WorkerPool::ids() const {

@@ -42,6 +42,8 @@ class DiskReader {
   virtual ~DiskReader() = default;
   // The worker may hold what nobody else does, so its notice must wait.
   virtual bool needs(WorkerId worker) const = 0;
+  // It holds records that nobody can take yet. It may leave, but not with success.
+  virtual bool has_left_records(WorkerId /*worker*/) const { return false; }
 };
 
 // Limits what the pool may do, for the sake of a standby.
@@ -80,6 +82,7 @@ class WorkerPool {
   // Those that it still needs have not handed on what they hold.
   void remove_reader(const DiskReader& reader);
   bool is_needed(WorkerId worker) const;
+  bool has_untaken_records(WorkerId worker) const;
   void hear_depots(Borrower& run, bool hears) { hears ? void(runs_.insert(&run)) : void(runs_.erase(&run)); }
   bool has(WorkerId worker) const { return workers_.contains(worker); }
   bool is_staying(WorkerId worker) const { return has(worker) && !workers_.at(worker).has_given_notice; }

@@ -77,6 +77,7 @@ void DerivedResults::derive(const History& history, uint32_t recoveries) {
     throw;
   }
   has_begun_ = is_torn_ = true;
+  is_closed_ = false;
   may_hold_leftovers_ = run_.may_hold_leftovers();
   fs::remove(path_ / kStartingFile);
   holds_old_crash_ = fs::exists(path_ / "crash");
@@ -93,7 +94,20 @@ void DerivedResults::remove_old_crash(const History& history) {
     notify_(fmt::format("crash/ held files that the run did not write. They are now in {}", aside.string()));
 }
 
+void DerivedResults::give_up(const std::string& reason) {
+  if (!is_closed_) return;
+  folder_.check_in_place();
+  ledger().remove(kReserveFile);
+  restate_summary(path_, RunState::Status::kAborted, reason);
+}
+
 void DerivedResults::close() {
+  if (has_begun_) try {
+      is_closed_ = true;
+      finish(RunState::Status::kAborted);
+      publish_summary(state_);
+    } catch (const std::exception&) {  // The next start writes them all again.
+    }
   has_begun_ = is_torn_ = false;
   writer_.reset();
   failure_.reset();

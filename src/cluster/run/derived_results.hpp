@@ -25,8 +25,10 @@ class DerivedResults final : public ResultSink {
   void derive(const History& history, uint32_t recoveries);
   // Writes the oldest epoch that they lack. Returns whether there are more.
   bool catch_up();
-  // So that they can be started from a longer history.
+  // So that they can be started from a longer history. They are left whole, and the summary says `running`.
   void close();
+  // If they were not started again after that, the summary says that the run has ended for this reason.
+  void give_up(const std::string& reason);
 
   void publish(const Manifest& manifest, std::span<const Bytes> segments) override;
   void record_crash(const supervisor::HostFailure& failure, const Segment& epoch, const Pins& pins) override;
@@ -62,6 +64,7 @@ class DerivedResults final : public ResultSink {
   std::vector<Fd> spare_descriptors_;
 
   bool has_begun_ = false;           // to derive
+  bool is_closed_ = false;           // and not begun again
   bool may_hold_leftovers_ = false;  // in hosts/, of epochs that committed/ lacks
   bool holds_old_crash_ = false;     // which stays until the run fails again, or gets further
   bool has_told_of_polling_ = false;

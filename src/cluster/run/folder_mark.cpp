@@ -2,13 +2,24 @@
 
 #include <algorithm>
 
+#include "cluster/inputs/stored_inputs.hpp"
 #include "cluster/store/ledger.hpp"
+#include "cluster/store/state_folder.hpp"
 #include "cluster/store/stored.hpp"
 
 namespace slowlight {
 namespace {
 
 const std::string kSummary = "summary.json";
+
+bool is_of_history(const std::string& name) {
+  return std::isdigit(name[0]) != 0 || name == kRunFile || name == kAnswersFile;
+}
+
+// Replacements of number 0 replace nothing.
+bool is_commit(const std::string& name) {
+  return name.ends_with(".manifest") || (name.ends_with(".replaced") && name[0] != '0');
+}
 
 }  // namespace
 
@@ -41,11 +52,34 @@ void FolderMark::note_written(const std::string& name) {
   const std::lock_guard lock(mutex_);
   if (keeps_all_ || NewFile::is_unfinished(name) || name.find('/') != std::string::npos) return;
   if (const auto stamp = stamp_of(ledger_, name)) in_ledger_[name] = *stamp;
+  keeps_all_ = RunFolder::named(name) || (is_attempting_ && is_commit(name));
+  if (is_attempting_ || !is_of_history(name)) return;
+  for (const auto& [made, stamp] : std::exchange(in_ledger_, {})) ledger_before_.insert(made);
 }
 
 void FolderMark::note_storing_files() {
   const std::lock_guard lock(mutex_);
-  if (!files_before_) files_before_ = ledger_.list(kBlobFolder);
+  if (files_before_) return;
+  files_before_ = ledger_.list(kBlobFolder);
+  if (!files_before_->empty()) ledger_before_.insert(kBlobFolder);
+}
+
+void FolderMark::keep_stored_files() {
+  const std::lock_guard lock(mutex_);
+  files_before_.reset();
+}
+
+void FolderMark::begin_attempt() {
+  keep_stored_files();
+  note_storing_files();
+  const std::lock_guard lock(mutex_);
+  is_attempting_ = true;
+}
+
+void FolderMark::end_attempt() {
+  keep_stored_files();
+  const std::lock_guard lock(mutex_);
+  is_attempting_ = false;
 }
 
 void FolderMark::note_results_of(const std::function<void()>& action) {
@@ -72,8 +106,6 @@ void FolderMark::keep_all() {
   const std::lock_guard lock(mutex_);
   keeps_all_ = true;
 }
-
-bool FolderMark::had_record() const { return ledger_before_.contains(kRunFile); }
 
 bool FolderMark::is_ours_alone() {
   if (!ledger_.is_in_place() || !folder_.is_in_place()) return false;
@@ -108,7 +140,7 @@ void FolderMark::restore() try {
     if (!ledger_before_.contains(kBlobFolder)) ledger_.remove(kBlobFolder);
   }
   for (const auto& [name, stamp] : in_ledger_) {
-    if (!ledger_before_.contains(name)) ledger_.remove(name);
+    if (!ledger_before_.contains(name) && name != kBlobFolder) ledger_.remove(name);
   }
   if (made_by_lock_.contains(kLedgerFolder)) rmdir((path / kLedgerFolder).c_str());
   if (made_by_lock_.contains(kStartingFile)) folder_.remove(kStartingFile);

@@ -74,7 +74,7 @@ void OutputFolder::lock(bool for_new_run, LocalDisk::Holder holder) {
                      path_.string());
   }
   copies_.emplace(ledger_->path(), kRoomForResults);
-  mark_.emplace(path_, *ledger_, made,
+  mark_.emplace(path_, *copies_, made,
                 std::vector<std::string>{kEventLog, std::string(pacing::kCostTableName)});
   ledger_->on_written = copies_->on_written = [this](const std::string& name) { mark_->note_written(name); };
   is_locked_ = true;
@@ -123,8 +123,6 @@ void OutputFolder::undo() {
 
 void OutputFolder::keep_runnable(ByteView description) {
   const Path file = path_ / "experiment.yaml";
-  if (fs::exists(file) && mark_->had_record()) return;
-  mark_->keep_all();
   check_in_place();
   if (!fs::exists(file)) replace_file_durably(file, description);
 }

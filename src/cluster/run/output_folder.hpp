@@ -35,7 +35,7 @@ class OutputFolder {
   // Takes away what was added, after a run was refused.
   void undo();
 
-  // If the folder had lost its record or experiment.yaml, it gets both, and undo() leaves what was rebuilt.
+  // If the folder has lost its experiment.yaml, it gets that back, and undo() leaves it.
   void keep_runnable(ByteView description);
 
   // ---- Once it is locked.

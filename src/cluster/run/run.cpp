@@ -29,6 +29,7 @@ Run::Run(Surroundings surroundings, Job job)
   auto has_record = std::make_shared<bool>();
   auto office = std::make_shared<Office>();
   auto work = [this, history, has_record, office] {
+    job_.check_place();
     if (!job_.resumes) {
       *history = create();
       return prepare();
@@ -79,13 +80,23 @@ void Run::prepare() {
   folder_.write_roster({.state = job_.resumes ? "recovering" : "starting"});
 }
 
+bool Run::put_results_away() {
+  if (closing_ == Work::kNone) {
+    closing_ = Work::kUnderWay;
+    executor_.run(
+        JobQueue::kResults, [this] { results_.close(); },
+        [this](const JobResult&) { closing_ = Work::kDone; });
+  }
+  return closing_ == Work::kDone;
+}
+
 void Run::on_halted() {
   if (coordinator_->has_run()) {
     launched_ = wall_now();
     job_.interregnum.reset();
   }
-  results_.close();
-  backlog_ = Work::kNone;
+  folder_.mark().end_attempt();
+  backlog_ = closing_ = Work::kNone;
 }
 
 void Run::make_coordinator(Coordinator::Settings settings, History history, const course::Handover* halted) {
@@ -192,8 +203,8 @@ void Run::watch_room(WallDuration elapsed) {
   const std::string complaint = folder_.room().complaint();
   without_room_ = complaint.empty() ? 0s : without_room_ + elapsed;
   may_await_room_ &= without_room_ <= surroundings_.policy.join_timeout;
-  const bool is_wanted =
-      coordinator_ && (coordinator_->phase() < Phase::kEnding || coordinator_->outcome().ends_for_good());
+  const bool is_wanted = coordinator_ && (coordinator_->phase() < Phase::kEnding ||
+                                          job_.ended.value_or(coordinator_->outcome()).ends_for_good());
   const bool may_wait = may_await_room_ && is_wanted && (job_.takes_over || (has_run() && has_derived_));
   folder_.room().let_writes_wait(may_wait);
   if (complaint.empty() == lack_of_room_.empty()) return;
@@ -212,12 +223,13 @@ void Run::watch_disk(WallDuration elapsed) {
                        "slowlight resume " + job_.output.string());
 }
 
-void Run::tidy(std::optional<RunId> forgotten, std::function<void()> then) {
+void Run::tidy(const Outcome& outcome, std::optional<RunId> forgotten, std::function<void()> then) {
   may_await_room_ = false;
   folder_.room().let_writes_wait(false);
   roster_.close();
-  const auto remove = [this, forgotten] {
+  const auto remove = [this, forgotten, reason = outcome.reason] {
     folder_.check_in_place();
+    results_.give_up(reason);
     if (forgotten) folder_.copies().remove(RunFolder(*forgotten).root());
     if (forgotten) remove_reserve(folder_.ledger());
   };

@@ -62,12 +62,13 @@ class Run final : public RunCourse {
                         const course::Handover* halted) override;
   void follow_coordinator() override;
   bool uses_coordinator() const override {
-    return backlog_ == Work::kUnderWay || reserve_ == Work::kUnderWay;
+    return backlog_ == Work::kUnderWay || reserve_ == Work::kUnderWay || closing_ == Work::kUnderWay;
   }
+  bool put_results_away() override;
   void on_halted() override;
   bool may_forget() const override;
   void conclude(Outcome outcome, bool was_complete) override;
-  void tidy(std::optional<RunId> forgotten, std::function<void()> then) override;
+  void tidy(const Outcome& outcome, std::optional<RunId> forgotten, std::function<void()> then) override;
   void undo() override { folder_.undo(); }
   void notify(const std::string& text) override { log_.notify(text); }
   Latecomers latecomers() const override { return surroundings_.latecomers(); }
@@ -76,9 +77,10 @@ class Run final : public RunCourse {
   WallDuration launched_;
   enum class Work : uint8_t { kNone, kUnderWay, kDone };
   Work backlog_ =
-      Work::kNone;            // the results of earlier epochs; an error in those must be known before the end
-  bool has_derived_ = false;  // the first of them
-  std::string lack_of_room_;  // in the output folder, while the run waits for some
+      Work::kNone;  // the results of earlier epochs; an error in those must be known before the end
+  Work closing_ = Work::kNone;  // of the results, at a halt
+  bool has_derived_ = false;    // the first of them
+  std::string lack_of_room_;    // in the output folder, while the run waits for some
   WallDuration without_room_{};
   bool may_await_room_ = true;
   Work reserve_ = Work::kNone;

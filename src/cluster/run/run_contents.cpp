@@ -9,6 +9,7 @@
 #include "cluster/protocol/resumer.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/stored.hpp"
+#include "experiment/executable.hpp"
 #include "files/secrets.hpp"
 
 namespace slowlight {
@@ -35,12 +36,24 @@ std::chrono::system_clock::time_point date_of_last_commit(LocalDisk& ledger, con
 
 }  // namespace
 
+std::string what_is_not_todays(const Experiment& experiment,
+                               const std::function<BlobId(const std::string&)>& stored) {
+  if (!kernels_of(experiment.host).empty()) return "it has that model's build of Linux";
+  for (const ProgramSettings& program : experiment.programs) {
+    if (!program.is_bundled) continue;
+    const Path name = Path(program.executable).filename(), today = bundled_guest(name);
+    if (today.empty() || blob_id(read_file(today)) != stored(program.executable))
+      return fmt::format("it has that model's `{}`", name.string());
+  }
+  return "";
+}
+
 History RunContents::create(LoadedExperiment loaded) {
   folder_.lock_for_new_run();
   const std::vector<Path> sources = loaded.sources();
   for (const Path& file : sources) close_like(file, path_);
   inputs_.is_private = !std::ranges::all_of(sources, is_open_to_all);
-  folder_.mark().note_storing_files();
+  folder_.mark().begin_attempt();
   std::vector<std::string> hidden = hidden_;
   hidden.push_back(path_);
   policy_ = inputs_.policy = loaded.policy(std::move(hidden));
@@ -74,6 +87,17 @@ std::map<std::string, std::string> RunContents::hash_programs(
           "warning: {} is not the program that program_hashes records, so the results may differ", program));
   }
   return hashes;
+}
+
+// Its epochs would come out the same with what it has stored, and so prove nothing about today's.
+void RunContents::refuse_other_model(const History& history, const Job& job) {
+  std::string reason =
+      what_is_not_todays(inputs_.experiment, std::bind_front(&FileStore::content_at, files_));
+  if (reason.empty() && ExperimentSource::reads_otherwise(path_, history))
+    reason = "its settings or flows are read otherwise today";
+  if (reason.empty()) return;
+  folder_.keep_runnable(inputs_.description);
+  throw InputError("{}", explain_changed_model(job.output, model_, reason));
 }
 
 void RunContents::open(History& history, std::span<ReadableDisk* const> workers, bool may_wait,
@@ -130,6 +154,7 @@ void RunContents::open(History& history, std::span<ReadableDisk* const> workers,
     files_->recover_blobs([&](BlobId blob) {
       auto copy = find_blob(workers, run_, blob);
       is_lacking = !copy;
+      if (copy) folder_.mark().keep_stored_files();  // whatever else is lacking
       return copy;
     });
   } catch (const Error& error) {
@@ -137,12 +162,9 @@ void RunContents::open(History& history, std::span<ReadableDisk* const> workers,
     if (!is_over) throw;
     beyond_repair_ = error.what();
   }
+  folder_.mark().begin_attempt();
   if (is_over) return;
-  if (model_ != kModel && job.repeats.empty() && ExperimentSource::reads_otherwise(path_, history)) {
-    folder_.keep_runnable(inputs_.description);
-    throw InputError(
-        "{}", explain_changed_model(job.output, model_, "its settings or flows are read otherwise today"));
-  }
+  if (model_ != kModel && job.repeats.empty()) refuse_other_model(history, job);
   if (today && !today->stored) files_->forget(unasked_precautions(history));
 
   if (!history.unproven.empty()) {
@@ -156,7 +178,7 @@ void RunContents::open(History& history, std::span<ReadableDisk* const> workers,
     notify_(fmt::format("{}/ has lost its last epochs, which are run again unless a worker has a copy",
                         kLedgerFolder));
   if (model_ == kModel) return;
-  if (history.epochs.empty()) return commit_replacements(folder_.ledger(), 0, {});
+  if (history.epochs.empty()) return commit_replacements(folder_.ledger(), 0, {}, history.damaged_records);
   notify_(
       fmt::format("model {} began this run, so model {} runs it from time zero, and goes on only if every "
                   "committed epoch comes out the same",

@@ -1,6 +1,5 @@
 // The run that an output folder holds, apart from its history: the experiment, the stored files, and what its
-// results showed. Opening changes nothing, and adds only what OutputFolder::undo() takes away. Its calls
-// block.
+// results showed. Opening only mends, and adds what OutputFolder::undo() takes away. Its calls block.
 #pragma once
 
 #include <memory>
@@ -12,6 +11,11 @@
 #include "files/file_store.hpp"
 
 namespace slowlight {
+
+// The bundled programs and the kernels are a part of the model. Says which of them a run of an earlier one
+// has stored otherwise than today's, if any.
+std::string what_is_not_todays(const Experiment& experiment,
+                               const std::function<BlobId(const std::string&)>& stored);
 
 class RunContents {
  public:
@@ -60,6 +64,7 @@ class RunContents {
 
  private:
   std::map<std::string, std::string> hash_programs(const std::map<std::string, std::string>& recorded);
+  void refuse_other_model(const History& history, const Job& job);
 
   OutputFolder& folder_;
   const Path& path_ = folder_.path();

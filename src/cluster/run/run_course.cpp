@@ -53,7 +53,7 @@ bool RunCourse::halt(const std::string& cause) {
     coordinator_->end({Status::kAborted, cause});
     if (leader()) leader()->on_halted();
   }
-  if (coordinator_->phase() != Phase::kEnded || uses_coordinator()) return false;
+  if (coordinator_->phase() != Phase::kEnded || uses_coordinator() || !put_results_away()) return false;
   on_halted();
   coordinator_.reset();
   state_.move_to(AwaitingCopies{{}, state_.in<Halting>()->handover});
@@ -149,7 +149,7 @@ void RunCourse::leave(const Outcome& outcome) {
     for (const WorkerId worker : resumer_->answered())
       pool_.send(worker, {.body = message::Forget{*forgotten}});
   }
-  tidy(forgotten, [this, outcome] {
+  tidy(outcome, forgotten, [this, outcome] {
     outcome.status == Status::kRefused ? refuse(outcome) : void(state_.move_to(course::Parting{outcome}));
     advance(0s);
   });

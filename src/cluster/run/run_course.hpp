@@ -109,10 +109,11 @@ class RunCourse : protected Resumer::Listener, private DiskReader {
                                 const course::Handover* halted) = 0;
   virtual void follow_coordinator() = 0;                   // after each of its ticks
   virtual bool uses_coordinator() const { return false; }  // in a job
+  virtual bool put_results_away() { return true; }         // called at a halt, until it returns true
   virtual void on_halted() {}
   virtual bool may_forget() const { return true; }
   virtual void conclude(Outcome outcome, bool was_complete) = 0;
-  virtual void tidy(std::optional<RunId> forgotten, std::function<void()> then) = 0;
+  virtual void tidy(const Outcome& outcome, std::optional<RunId> forgotten, std::function<void()> then) = 0;
   virtual void undo() {}
 
   // One that gives notice may have the only copies, so it stays while nobody else speaks for it.

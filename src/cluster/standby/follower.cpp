@@ -37,6 +37,10 @@ Connected* Follower::line() {
 }
 bool Follower::is_led() const { return state_.is<Welcomed>() && !state_.in<Welcomed>()->is_called; }
 
+bool Follower::may_take_over() const {
+  return has_pact() && !is_led() && !(state_.is<Decided>() && state_.in<Decided>()->end);
+}
+
 void Follower::hang_up(auto next) {
   if (state_.is<Welcomed>()) left_at_ = executor_.now();
   if (line()) network_.hang_up();
@@ -185,6 +189,7 @@ void Follower::tick(WallDuration elapsed) {
     reason += fmt::format(", and {} of {} workers are no majority to take over", ballot_->ayes.size(),
                           ballot_->pact.voters.size());
   }
+  if (left_at_) reason += ". The run may have gone on, or completed, in the coordinator's folder";
   end({Outcome::Status::kAborted, reason});
 }
 

@@ -93,6 +93,7 @@ class Follower {
   RunId run() const { return office_.term.run; }
   RunPolicy policy() const;
   bool has_pact() const { return ballot_.has_value(); }
+  bool may_take_over() const;  // now, or has done so
   bool wants_connection() const { return state_.is<following::Calling, following::Alone>() && !disk_hangs(); }
   std::optional<Verdict> verdict() const;
 

@@ -89,7 +89,7 @@ void Leader::end(const Outcome& outcome) {
   is_hurried_ |= outcome.status == Outcome::Status::kInterrupted;
   const bool is_news = !end_;
   if (is_news) end_ = outcome;
-  if (is_news && end_->status != Outcome::Status::kComplete) callers_.erase(standby_);
+  if (is_news && !end_->ends_for_good()) callers_.erase(standby_);
   if (!hands_over_results()) return tell_of_end();
   if (!is_news || !mirror()) return;
   link_->mirror.reset();
@@ -105,7 +105,7 @@ void Leader::tell_of_end() {
 bool Leader::awaits_standby() const {
   if (!end_ || has_stood_down_) return false;
   return link_ || (!callers_.empty() && waited_for_callers_ <= policy_.failure_timeout &&
-                   (end_->status != Outcome::Status::kComplete || !is_hurried_));
+                   (!end_->ends_for_good() || !is_hurried_));
 }
 
 void Leader::on_vacant(const std::string& place) {

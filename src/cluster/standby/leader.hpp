@@ -76,7 +76,7 @@ class Leader final : private PoolWarden {
   bool has_ended() const { return end_.has_value(); }
   // The run has ended, and some standby is yet to hear so.
   bool awaits_standby() const;
-  // The same, except that a complete run's results are written first.
+  // The same, except that the results of a run that has ended for good are written first.
   bool holds_up_end() const { return awaits_standby() && !hands_over_results(); }
   bool has_stood_down() const { return has_stood_down_; }
   bool has_met_predecessor() const { return has_met_predecessor_; }
@@ -137,9 +137,7 @@ class Leader final : private PoolWarden {
   void on_doubt_ended();
 
   void tell_of_end();
-  bool hands_over_results() const {
-    return end_ && end_->status == Outcome::Status::kComplete && !is_hurried_;
-  }
+  bool hands_over_results() const { return end_ && end_->ends_for_good() && !is_hurried_; }
   LedgerMirror* mirror() const { return link_ ? link_->mirror.get() : nullptr; }
   bool is_in_office() const { return doubted_.empty() && !inquiry_ && !has_stood_down_; }
   bool is_free() const;

@@ -43,8 +43,8 @@ std::vector<std::string> copied_files(ReadableDisk& ledger) {
   return files;
 }
 
-void leave_out_unused(ReadableDisk& ledger, std::vector<std::string>& files) {
-  const auto history = load_manifests(ledger);
+void leave_out_unused(ReadableDisk& ledger, const std::optional<History>& history,
+                      std::vector<std::string>& files) {
   if (!history) throw Error("{}/{} is damaged", kLedgerFolder, kRunFile);
   std::set<std::string> used;
   for (const Manifest& manifest : history->epochs) {
@@ -66,19 +66,47 @@ bool proves_itself(const std::string& name, ByteView bytes) {
 
 }  // namespace
 
+// Of several, the history's. Segments that it does not name cannot be checked, so they replace none.
+std::optional<Bytes> LedgerSender::sound_copy(const std::string& name) {
+  const auto epoch = static_cast<EpochNumber>(std::strtoul(name.c_str(), nullptr, 10));
+  const auto own = epoch < epochs_.size() ? std::optional(epochs_[epoch]) : std::nullopt;
+  std::optional<Bytes> sound;
+  if (is_chain_record(name)) {
+    ledger_.read_accepted(name, [&](ByteView copy) {
+      const auto manifest = epoch_of_manifest(name) ? parse_record<Manifest>(copy) : std::nullopt;
+      const bool is_own = own && manifest && manifest->identity() == own->identity();
+      if (is_own || (!sound && unseal(copy))) sound = copy;
+      return is_own;
+    });
+  } else if (!own || segments_file(*own) != name) {
+    if (!differing_.contains(name)) sound = ledger_.read_or_none(name);
+  } else if (const auto segments = load_segments(ledger_, *own)) {
+    sound.emplace();
+    for (const Bytes& segment : *segments) *sound += segment;
+  }
+  return sound;
+}
+
 void LedgerSender::add_missing() {
   has_looked_ = true;
+  const auto history = load_manifests(ledger_);
+  epochs_ = history ? history->epochs : Epochs();
+  std::vector<std::string> files = copied_files(ledger_);
+  const std::set<std::string> listed(files.begin(), files.end());
   for (const auto& [name, sum] : theirs_) {
-    if (sum == note::Holds::kProven || checksum(ledger_.read_or_none(name)) == sum) {
+    if (sum == note::Holds::kProven) {
       given_.insert(name);
-    } else if (is_chain_record(name)) {
+    } else if (!is_chain_record(name)) {
+      (checksum(ledger_.read_or_none(name)) == sum ? given_ : differing_).insert(name);
+    } else if (const auto own = sound_copy(name); own ? checksum(*own) == sum : listed.contains(name)) {
+      given_.insert(name);  // Theirs is the same, or may be the only sound one.
+    } else {
       set_aside_.push_back(name);
     }
   }
   theirs_.clear();
   std::ranges::reverse(set_aside_);  // so that no gap arises
-  std::vector<std::string> files = copied_files(ledger_);
-  if (is_complete_) leave_out_unused(ledger_, files);
+  if (is_complete_) leave_out_unused(ledger_, history, files);
   for (const std::string& name : files) {
     if (given_.insert(name).second) queue_.push_back({name});
   }
@@ -102,6 +130,11 @@ note::Files LedgerSender::take_batch() {
     if (const auto blob = file.sent == 0 ? blob_named(Path(file.name).filename()) : std::nullopt;
         blob && !holds_blob(ledger_, *blob) && ledger_.read(file.name, 0, 1)) {
       given_.erase(file.name);
+      queue_.pop_front();
+      continue;
+    }
+    const bool is_of_epoch = is_chain_record(file.name) || file.name.ends_with(".segments");
+    if (is_of_epoch && !file.bytes && !(file.bytes = sound_copy(file.name))) {
       queue_.pop_front();
       continue;
     }
@@ -167,7 +200,10 @@ void LedgerReceiver::store(const note::Files& files) {
     if (is_chain_record(name)) set_aside(name);  // of an epoch that the coordinator gave up
     if (!file_->finish()) file_->replace();      // a damaged one
     file_.reset();
-    if (const auto epoch = epoch_of_manifest(name)) note_manifests_up_to(*epoch);
+    if (const auto epoch = epoch_of_manifest(name)) {
+      note_manifests_up_to(*epoch);
+      join_old_epochs(ledger_, *epoch);
+    }
   }
 }
 

@@ -29,7 +29,12 @@ class LedgerSender {
     uint64_t sent = 0;
   };
 
+  // Nothing if it is damaged.
+  std::optional<Bytes> sound_copy(const std::string& name);
+
   ReadableDisk& ledger_;
+  Epochs epochs_;                           // at the last look
+  std::set<std::string> differing_;         // files that it has, with other bytes
   std::map<std::string, uint64_t> theirs_;  // until they have been compared
   bool is_complete_;
   bool has_looked_ = false;      // since the last epoch

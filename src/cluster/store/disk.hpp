@@ -22,6 +22,12 @@ class Unreadable : public Error {
   using Error::Error;
 };
 
+// This user may not read the file.
+class Forbidden : public Error {
+ public:
+  using Error::Error;
+};
+
 class ReadableDisk {
  public:
   static constexpr uint64_t kWholeFile = UINT64_MAX;
@@ -57,6 +63,13 @@ class ReadableDisk {
   } catch (const Unreadable&) {
     return {};
   }
+
+  // The same for a file of which there may be several copies (joined_files.hpp). It offers each, until one is
+  // accepted, and returns whether any was.
+  using Accept = std::function<bool(ByteView copy)>;
+  virtual bool read_accepted(const std::string& name, const Accept& accept) {
+    return accept(read_or_none(name));
+  }
 };
 
 class Disk : public ReadableDisk {
@@ -86,6 +99,12 @@ class Disk : public ReadableDisk {
 
   // A file, or a folder with all that it holds. It may be missing.
   virtual void remove(const std::string& name) = 0;
+
+  // `name` is of an epoch that today's model commits, so the earlier files of its kind may be joined.
+  virtual void join_before(const std::string& /*name*/) {}
+
+  // Whether so many bytes more would leave too little to keep anything twice.
+  virtual bool is_short_of_room(uint64_t /*bytes*/) { return false; }
 };
 
 }  // namespace slowlight

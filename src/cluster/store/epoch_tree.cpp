@@ -16,6 +16,7 @@ EpochTree::EpochTree(std::span<const Holder> holders, ReadableDisk& ledger, cons
     if (manifest.is_stand_in()) continue;
     const bool is_sound = !history.unproven.contains(manifest.epoch) || load_segments(ledger, manifest);
     add({manifest, history.model, nullptr, true, is_sound});
+    if (is_sound) sound_.insert({manifest.epoch, manifest.incarnation});
   }
   for (Manifest& spare : load_spares(ledger, run_)) {
     if (!is_known({spare.epoch, spare.incarnation})) add({std::move(spare), history.model});
@@ -52,6 +53,30 @@ void EpochTree::read(const Holder& holder) {
     if (id.incarnation.nonce != running_ && id.epoch >= kUnsettledMax)
       epochs_proven_ = std::max<EpochNumber>(epochs_proven_, id.epoch - kUnsettledMax + 1);
   }
+}
+
+// Each coordinator may have begun another branch, whose epochs have other lengths.
+std::map<const ReadableDisk*, VirtualTime> EpochTree::reaches() const {
+  std::map<std::pair<const Holder*, uint32_t>, std::pair<EpochId, PartitionId>> lasts;
+  for (const auto& [segment, holder] : segment_holders_) {
+    const EpochId id = segment.first;
+    if (id.epoch >= epochs_proven_ || id.incarnation.nonce == running_) continue;
+    auto& last = lasts.try_emplace({holder, id.incarnation.nonce}, segment).first->second;
+    if (id.epoch >= last.first.epoch) last = segment;
+  }
+  std::map<const ReadableDisk*, VirtualTime> reaches;
+  for (const auto& [key, last] : lasts) {
+    const auto& [id, part] = last;
+    if (sound_.contains(id)) continue;
+    ReadableDisk& disk = *key.first->disk;
+    const Bytes segment = disk.read_or_none(RunFolder(run_).segment(id.epoch, id.incarnation, part));
+    try {
+      reaches[&disk] = std::max(reaches[&disk], earlier::unpack_any_segment(segment).end);
+    } catch (const Error&) {  // Those before it may be sound.
+      reaches[&disk] = kNever;
+    }
+  }
+  return reaches;
 }
 
 std::vector<const EpochTree::Attempt*> EpochTree::tips() const {

@@ -55,6 +55,8 @@ class EpochTree {
 
   // A worker's segments show that an epoch was committed of which no manifest is known.
   bool lacks_manifests() const { return epochs_proven_ > epochs_known_; }
+  // The end of each disk's last record of a committed epoch, if that is not one of the ledger's own.
+  std::map<const ReadableDisk*, VirtualTime> reaches() const;
   uint32_t highest_incarnation() const { return highest_incarnation_; }
 
  private:
@@ -70,6 +72,7 @@ class EpochTree {
   std::optional<uint32_t> running_;
   std::multimap<uint64_t, Attempt> attempts_;  // by identity
   std::set<EpochId> ids_;
+  std::set<EpochId> sound_;  // in the ledger
   std::set<std::string> in_ledger_;
   std::multimap<std::pair<EpochId, PartitionId>, const Holder*> segment_holders_;
   EpochNumber epochs_known_ = 0;

@@ -19,6 +19,8 @@ using Attempt = EpochTree::Attempt;
 using Chain = EpochTree::Chain;
 using Manifests = std::vector<const Manifest*>;
 
+constexpr uint32_t kFirstModelThatJoins = 14;
+
 // An empty file, which says that the history that ends so has been compared with the ledger's.
 std::string mark_of(const Manifest& tip) { return "compared-" + name_of(tip.epoch, tip.incarnation); }
 
@@ -42,7 +44,9 @@ class HistoryImport {
  public:
   HistoryImport(std::span<const Holder> holders, Disk& ledger, const History& history,
                 std::optional<uint32_t> running)
-      : ledger_(ledger), history_(history), tree_(holders, ledger, history, running) {}
+      : ledger_(ledger), history_(history), tree_(holders, ledger, history, running) {
+    findings_.reaches = tree_.reaches();
+  }
 
   Findings look() {
     choose(false);
@@ -83,6 +87,18 @@ class HistoryImport {
     return history_.epochs.size();
   }
 
+  // Sound epochs give way only to records that reach as far.
+  bool can_replace_own(const Chain& chain) const {
+    const size_t fork = fork_of(chain);
+    size_t end = history_.epochs.size();
+    while (end > fork && history_.unproven.contains(end - 1)) --end;
+    if (end == fork) return true;
+    std::set<std::string> used;
+    const VirtualTime reach = history_.epochs[end - 1].end;
+    const Manifests whole = whole_from(chain, fork, reach, used);
+    return !whole.empty() && (whole.back()->end >= reach || whole.back()->ending);
+  }
+
   // Takes the furthest chain that the ledger can hold. Only a lost folder needs a last manifest that lacks a
   // part: any other would have had it, if it had been committed.
   void choose(bool is_lost) {
@@ -96,6 +112,7 @@ class HistoryImport {
       bool can_hold = true;
       for (size_t epoch = 0; epoch < std::min(chain.size(), history_.epochs.size()); ++epoch)
         can_hold &= chain[epoch] || history_.epochs[epoch].is_stand_in();
+      if (can_hold && !tip->is_own && !can_replace_own(chain)) continue;
       if (!can_hold) {
         beyond_reach_ = std::max(beyond_reach_, tip->manifest.end);
         continue;
@@ -117,7 +134,6 @@ class HistoryImport {
       }
       ++taken_;
       if (load_segments(ledger_, manifest)) continue;
-      if (tree_.is_in_ledger(segments_file(manifest))) ledger_.remove(segments_file(manifest));
       store_segments(ledger_, manifest, *segments);
     }
   }
@@ -165,8 +181,9 @@ class HistoryImport {
     store_incarnation(ledger_, number);
     if (!replacements.empty()) store_replacements(ledger_, number, replacements, model);
     for (const Manifest* manifest : plain) {
-      if (load_manifest(ledger_, manifest->epoch)) ledger_.remove(manifest_file(manifest->epoch));  // a stray
-      commit_manifest(ledger_, *manifest);
+      restore_manifest(ledger_, *manifest);
+      // An earlier release may yet be given its folder back, and must be able to read it.
+      if (model >= kFirstModelThatJoins) join_old_epochs(ledger_, manifest->epoch);
     }
     for (const Manifest* manifest : plain) store_spare(ledger_, history_.run.id, *manifest);
   }

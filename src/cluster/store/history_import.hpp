@@ -15,6 +15,8 @@ struct Findings {
   std::string missing;             // what was committed, and is not to be had from these disks
   std::string conflict;            // between two committed histories; neither has been changed
   std::vector<std::string> notes;  // for the user
+  // How far each disk's records of committed epochs reach, if the ledger did not have them.
+  std::map<const ReadableDisk*, VirtualTime> reaches;
 };
 
 // Beside the coordinator with the nonce `running`, whose history this was. It changes no epoch.

@@ -38,6 +38,12 @@ bool is_as_named(std::string_view name, ByteView whole) {
 
 }  // namespace
 
+// With SLOWLIGHT_TEST_JOINS=N, a short run has joins too.
+uint32_t JoinedFiles::usual_epochs_per_join() {
+  const char* const given = getenv("SLOWLIGHT_TEST_JOINS");
+  return given != nullptr ? std::max(1UL, strtoul(given, nullptr, 10)) : 500;
+}
+
 // A ledger's kinds are its manifests and its segments. On a worker the last number of a name is the kind, so
 // workers that share a folder each join their own segments.
 std::optional<JoinedFiles::Member> JoinedFiles::member_named(const std::string& name) {
@@ -57,15 +63,20 @@ std::string JoinedFiles::prefix_of(const Member& member) const {
                      member.kind);
 }
 
-// Empty if it is damaged, or closed to this user.
-JoinedFiles::Index JoinedFiles::index_of(const std::string& joined) try {
-  const Bytes head = disk_.read_or_none(joined, 0, sizeof(uint64_t));
+// Empty if it is damaged.
+JoinedFiles::Index JoinedFiles::parse_index(const std::function<Bytes(uint64_t, uint64_t)>& read) try {
+  const Bytes head = read(0, sizeof(uint64_t));
   const uint64_t length = std::min(decode<uint64_t>(head), kJoinedBytesMax);
-  return {decode<Lengths>(unseal(disk_.read_or_none(joined, head.size(), length)).value_or("")),
-          head.size() + length};
+  return {decode<Lengths>(unseal(read(head.size(), length)).value_or("")), head.size() + length};
 } catch (const DecodeError&) {
   return {};
-} catch (const Error&) {
+}
+
+// Also empty if it is closed to this user.
+JoinedFiles::Index JoinedFiles::index_of(const std::string& joined) try {
+  return parse_index(
+      [&](uint64_t offset, uint64_t bytes) { return disk_.read(joined, offset, bytes).value_or(""); });
+} catch (const Forbidden&) {
   if (joined.ends_with(kClosedSuffix)) return {};
   throw;
 }
@@ -83,7 +94,12 @@ std::vector<std::string> JoinedFiles::look_at(const std::string& folder) {
   return names;
 }
 
-JoinedFiles::Shelf& JoinedFiles::shelf_of(const Member& member) {
+JoinedFiles::Shelf& JoinedFiles::shelf_of(const Member& member, std::unique_lock<std::mutex>& lock) {
+  if (!joined_.contains(member.folder)) {
+    lock.unlock();
+    look_at(member.folder);
+    lock.lock();
+  }
   const std::string prefix = prefix_of(member);
   if (const auto known = std::ranges::find(shelves_, prefix, &Shelf::prefix); known != shelves_.end()) {
     shelves_.splice(shelves_.begin(), shelves_, known);
@@ -93,24 +109,23 @@ JoinedFiles::Shelf& JoinedFiles::shelf_of(const Member& member) {
   const std::vector<std::string>& all = joined_[member.folder];
   for (auto joined = std::ranges::lower_bound(all, prefix);
        joined != all.end() && joined->starts_with(prefix); ++joined) {
-    auto [files, offset] = index_of(*joined);
-    for (const auto& [name, bytes] : files)
-      shelf.places.emplace(member.folder + name,
-                           Place{*joined, std::exchange(offset, offset + bytes), bytes});
+    try {
+      auto [files, offset] = index_of(*joined);
+      for (const auto& [name, bytes] : files)
+        shelf.places.emplace(member.folder + name,
+                             Place{*joined, std::exchange(offset, offset + bytes), bytes});
+    } catch (const Unreadable& error) {
+      shelf.problem = error.what();
+    }
   }
   if (shelves_.size() == kShelvesMax) shelves_.pop_back();
   return shelves_.emplace_front(std::move(shelf));
 }
 
-std::optional<JoinedFiles::Copy> JoinedFiles::read_joined(const std::string& name, const Member& member) {
+JoinedFiles::Copies JoinedFiles::read_joined(const std::string& name, const Member& member) {
   std::unique_lock lock(mutex_);
-  if (!joined_.contains(member.folder)) {
-    lock.unlock();
-    look_at(member.folder);
-    lock.lock();
-  }
-  Shelf& shelf = shelf_of(member);
-  std::optional<Copy> copy;
+  Shelf& shelf = shelf_of(member, lock);
+  Copies copies{.problem = shelf.problem};
   for (auto [found, last] = shelf.places.equal_range(name); found != last; ++found) {
     const auto& [joined, offset, length] = found->second;
     const Bytes& whole = shelf.last_bytes;
@@ -118,30 +133,54 @@ std::optional<JoinedFiles::Copy> JoinedFiles::read_joined(const std::string& nam
       shelf.last_bytes = disk_.read_or_none(joined);
       shelf.is_last_sound = is_as_named(shelf.last_name = joined, whole);
     }
-    // One bad sector need not cost the others.
-    Bytes bytes =
-        offset < whole.size() ? whole.substr(offset, length) : disk_.read_or_none(joined, offset, length);
-    if (bytes.size() != length) continue;
-    copy = {std::move(bytes), shelf.is_last_sound};
-    if (copy->is_sound) break;
+    try {
+      // One bad sector need not cost the others.
+      Bytes bytes = offset < whole.size() ? whole.substr(offset, length)
+                                          : disk_.read(joined, offset, length).value_or("");
+      if (bytes.size() == length)
+        copies.found.insert(shelf.is_last_sound ? copies.found.begin() : copies.found.end(),
+                            std::move(bytes));
+    } catch (const Unreadable& error) {
+      copies.problem = error.what();
+    }
   }
-  return copy;
+  return copies;
 }
 
 // Another process may have joined it since the last look.
+JoinedFiles::Copies JoinedFiles::find_joined(const std::string& name, const Member& member) {
+  if (Copies copies = read_joined(name, member); !copies.found.empty()) return copies;
+  look_at(member.folder);
+  return read_joined(name, member);
+}
+
 std::optional<Bytes> JoinedFiles::read_any(const std::string& name, uint64_t offset, uint64_t bytes_max) {
   const auto member = member_named(name);
-  auto copy = member ? read_joined(name, *member) : std::nullopt;
-  if (!copy || !copy->is_sound) {
+  std::string problem;
+  try {
     if (auto single = read_single(name, offset, bytes_max); single || !member) return single;
+  } catch (const Unreadable& error) {
+    if (!member) throw;
+    problem = error.what();
   }
-  if (!copy) {
-    look_at(member->folder);
-    if (!(copy = read_joined(name, *member))) return std::nullopt;
+  const Copies copies = find_joined(name, *member);
+  if (!copies.found.empty())
+    return copies.found[0].substr(std::min<uint64_t>(offset, copies.found[0].size()), bytes_max);
+  if (problem.empty() && copies.problem.empty()) return std::nullopt;
+  throw Unreadable("{}", problem.empty() ? copies.problem : problem);
+}
+
+bool JoinedFiles::offer_copies(const std::string& name, const ReadableDisk::Accept& accept) {
+  std::optional<Bytes> single;
+  try {
+    single = read_single(name, 0, Disk::kWholeFile);
+  } catch (const Unreadable&) {  // It counts as damaged.
   }
-  Bytes& bytes = copy->bytes;
-  if (offset == 0 && bytes_max >= bytes.size()) return std::move(bytes);
-  return bytes.substr(std::min<uint64_t>(offset, bytes.size()), bytes_max);
+  if (single && accept(*single)) return true;
+  const auto member = member_named(name);
+  if (!member) return false;
+  return std::ranges::any_of((single ? read_joined(name, *member) : find_joined(name, *member)).found,
+                             accept);
 }
 
 std::vector<std::string> JoinedFiles::list_all(const std::string& folder) {
@@ -158,8 +197,11 @@ std::vector<std::string> JoinedFiles::list_all(const std::string& folder) {
   for (size_t next = 0; next < all.size();) {
     const size_t first = next, start = names.size();
     for (; next < all.size() && shelf(all[next]) == shelf(all[first]); ++next) {
-      for (auto& [name, bytes] : index_of(all[next]).files) {
-        if (!singles.contains(name)) names.push_back(std::move(name));
+      try {
+        for (auto& [name, bytes] : index_of(all[next]).files) {
+          if (!singles.contains(name)) names.push_back(std::move(name));
+        }
+      } catch (const Unreadable&) {  // Its epochs count as damaged, so that they can be mended.
       }
     }
     if (next == first + 1) continue;
@@ -175,7 +217,9 @@ std::vector<std::string> JoinedFiles::list_unjoined(const std::string& folder) {
 
 bool JoinedFiles::is_joined(const std::string& name) {
   const auto member = member_named(name);
-  return member && read_joined(name, *member);
+  if (!member) return false;
+  std::unique_lock lock(mutex_);
+  return shelf_of(*member, lock).places.contains(name);
 }
 
 void JoinedFiles::store(const std::string& prefix, const Files& files, bool is_closed) {
@@ -201,16 +245,22 @@ void JoinedFiles::take_out(const std::string& name) {
   look_at(member->folder);
   std::set<std::string> holders;
   {
-    const std::lock_guard lock(mutex_);
-    for (auto [found, last] = shelf_of(*member).places.equal_range(name); found != last; ++found)
+    std::unique_lock lock(mutex_);
+    const Shelf& shelf = shelf_of(*member, lock);
+    for (auto [found, last] = shelf.places.equal_range(name); found != last; ++found)
       holders.insert(found->second.joined);
   }
   for (const std::string& joined : holders) {
+    const Bytes whole = disk_.read_whole(joined).value_or("");
+    const auto part = [&](uint64_t offset, uint64_t bytes) {
+      return whole.substr(std::min<uint64_t>(offset, whole.size()), bytes);
+    };
+    auto [files, offset] = parse_index(part);
+    if (files.empty()) throw Error("{} has changed while it was being read", joined);
     Files others;
-    for (const auto& [other, length] : index_of(joined).files) {
-      if (member->folder + other == name) continue;
-      if (auto bytes = read_any(member->folder + other, 0, Disk::kWholeFile))  // not its damage, if any
-        others.emplace_back(other, std::move(*bytes));
+    for (const auto& [other, length] : files) {
+      Bytes bytes = part(std::exchange(offset, offset + length), length);
+      if (member->folder + other != name) others.emplace_back(other, std::move(bytes));
     }
     store(prefix_of(*member), others, joined.ends_with(kClosedSuffix));
     remove_single(joined);
@@ -218,53 +268,86 @@ void JoinedFiles::take_out(const std::string& name) {
   if (!holders.empty()) look_at(member->folder);
 }
 
-void JoinedFiles::separate(const std::string& name) {
-  const auto bytes = is_joined(name) ? read_any(name, 0, Disk::kWholeFile) : std::nullopt;
-  if (!bytes) return;
-  NewFile file(disk_, name);
-  file.append(*bytes);
-  file.replace();
-}
-
-void JoinedFiles::join_if_due(const std::string& next) try {
+void JoinedFiles::join_if_due(const std::string& next) {
   const auto member = member_named(next);
   if (!member || member->epoch == 0 || member->epoch % epochs_per_join != 0) return;
   const RoomWait::Optional optional;
-  join_before(*member);
-} catch (const Error&) {
+  try {
+    remove_doubles(member->folder, [&](const Member& each) {
+      return each.kind == member->kind && each.epoch + epochs_per_join < member->epoch;
+    });
+    join(*member);
+  } catch (const Error&) {  // It may have been a quota.
+    sweep(member->folder);
+  }
 }
 
-void JoinedFiles::join_before(const Member& next) {
+void JoinedFiles::join(const Member& next) {
   std::map<std::pair<std::string, bool>, std::vector<std::string>> singles;  // by prefix, and if closed
   std::vector<std::string> names = look_at(next.folder);
   std::ranges::sort(names);
   for (const std::string& name : names) {
     const std::string path = next.folder + name;
     const auto member = member_named(path);
-    if (!member || member->kind != next.kind || member->epoch >= next.epoch) continue;
-    if (const auto joined = read_joined(path, *member)) {
-      // If the two differ, one is damaged, and read_any() takes the other.
-      if (member->epoch + epochs_per_join < next.epoch &&
-          read_single(path, 0, Disk::kWholeFile) == joined->bytes)
-        remove_single(path);
-    } else if (disk_.read_or_none(path, kMemberBytesMax, 1).empty()) {
+    if (member && member->kind == next.kind && member->epoch < next.epoch && !is_joined(path) &&
+        disk_.read_or_none(path, kMemberBytesMax, 1).empty())
       singles[{prefix_of(*member), disk_.is_closed(path)}].push_back(name);
-    }
   }
   for (const auto& [key, some] : singles) {
-    Files files;
-    uint64_t bytes = 0;
-    for (const std::string& name : some) {
-      Bytes content = disk_.read_or_none(next.folder + name);
-      if (content.empty()) continue;
-      bytes += files.emplace_back(name, std::move(content)).second.size();
-      if (bytes < kJoinedBytesMax) continue;
-      store(key.first, std::exchange(files, {}), key.second);
-      bytes = 0;
+    for (auto name = some.begin(); name != some.end();) {
+      Files files;
+      uint64_t bytes = 0;
+      for (; name != some.end() && bytes < kJoinedBytesMax; ++name) {
+        if (Bytes content = disk_.read_or_none(next.folder + *name); !content.empty())
+          bytes += files.emplace_back(*name, std::move(content)).second.size();
+      }
+      if (disk_.is_short_of_room(bytes)) throw Error("the records need the room");
+      store(key.first, files, key.second);
     }
-    store(key.first, files, key.second);
   }
   look_at(next.folder);
+  const std::lock_guard lock(mutex_);
+  swept_.erase(next.folder);
+}
+
+// One that differs from a joined copy stays, since it may be the only sound one.
+void JoinedFiles::remove_doubles(const std::string& folder,
+                                 const std::function<bool(const Member&)>& is_meant) {
+  std::vector<std::string> names = look_at(folder);
+  std::ranges::sort(names, {}, [](const std::string& name) {  // so that each joined file is read once
+    return std::pair(name.substr(name.find_last_of(".-") + 1), name);
+  });
+  disk_.sync(without_slash(folder));  // Whoever joined them may have been killed before that.
+  for (const std::string& name : names) {
+    const auto member = member_named(folder + name);
+    if (!member || !is_meant(*member)) continue;
+    const Copies copies = read_joined(folder + name, *member);
+    if (copies.found.empty() || !copies.problem.empty()) continue;
+    const auto own = read_single(folder + name, 0, Disk::kWholeFile);
+    if (std::ranges::all_of(copies.found, [&](const Bytes& copy) { return copy == own; }))
+      remove_single(folder + name);
+  }
+}
+
+void JoinedFiles::sweep(const std::string& folder) try {
+  {
+    const std::lock_guard lock(mutex_);
+    swept_.insert(folder);
+  }
+  remove_doubles(folder, [](const Member&) { return true; });
+} catch (const Error&) {  // They only take room.
+}
+
+void JoinedFiles::make_room(uint64_t bytes) {
+  std::vector<std::string> folders;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [folder, joined] : joined_) {
+      if (!joined.empty() && !swept_.contains(folder)) folders.push_back(folder);
+    }
+  }
+  if (folders.empty() || !disk_.is_short_of_room(bytes)) return;
+  for (const std::string& folder : folders) sweep(folder);
 }
 
 }  // namespace slowlight

@@ -57,6 +57,7 @@ std::optional<uint32_t> read_candidates(ReadableDisk& ledger, std::span<const st
     auto record = load_record<ReplacedRecord>(ledger, name);
     if (!record) {
       damaged = number;
+      history.damaged_records.push_back(name);
       continue;
     }
     if (record->manifests.empty()) history.model = record->model;
@@ -67,6 +68,15 @@ std::optional<uint32_t> read_candidates(ReadableDisk& ledger, std::span<const st
     }
   }
   return damaged;
+}
+
+// Every sound copy. A backup may have mixed in those of another run.
+void add_originals(ReadableDisk& ledger, EpochNumber epoch, std::vector<Candidate>& rivals) {
+  ledger.read_accepted(manifest_file(epoch), [&](ByteView copy) {
+    if (auto manifest = parse_record<Manifest>(copy); manifest && manifest->epoch == epoch)
+      rivals.push_back({std::move(*manifest)});
+    return false;
+  });
 }
 
 // Whether lost manifests may lie between the history and `next`. If not, it is another run's, which a backup
@@ -120,7 +130,7 @@ History read_history(ReadableDisk& ledger, RunRecord run, bool reads_segments) {
     if (!history.epochs.empty() && history.epochs.back().ending) break;
     std::vector<Candidate> rivals = std::move(candidates[epoch]);
     candidates.erase(epoch);
-    if (auto manifest = load_manifest(ledger, epoch)) rivals.push_back({std::move(*manifest)});
+    add_originals(ledger, epoch, rivals);
     const bool after_gap = epoch > history.epochs.size();
     const auto next = std::ranges::find_if(rivals, [&](const Candidate& each) {
       if (!after_gap) return each.manifest.previous == history.head();
@@ -149,10 +159,15 @@ History read_history(ReadableDisk& ledger, RunRecord run, bool reads_segments) {
 }  // namespace
 
 void set_record_aside(Disk& ledger, const std::string& name) {
-  const auto bytes = ledger.read_whole(name);
-  if (!bytes) return;
-  if (!ledger.rename(name, fmt::format("{}.{:x}{}", name, checksum(*bytes), kAsideSuffix)))
-    ledger.remove(name);
+  bool has_any = false;
+  ledger.read_accepted(name, [&](ByteView copy) {
+    if (!unseal(copy)) return false;  // What takes its place outranks it.
+    mend_file(ledger, fmt::format("{}.{:x}{}", name, checksum(copy), kAsideSuffix), copy);
+    has_any = true;
+    return false;
+  });
+  if (!has_any && !name.ends_with(kReplacedSuffix)) return;
+  ledger.remove(name);
   ledger.sync("");
 }
 
@@ -192,11 +207,10 @@ bool carries_private_file(const Pin& pin) {
 }
 
 void store_run(Disk& ledger, const RunRecord& run) {
-  ledger.remove(kRunFile);  // if it is damaged
   NewFile file(ledger, kRunFile);
   if (std::ranges::any_of(run.pins, carries_private_file)) file.close_to_others();
   file.append(seal(encode(run)));
-  file.finish();
+  if (!file.finish()) file.replace();  // a damaged one
 }
 
 std::optional<RunRecord> load_run(ReadableDisk& ledger) { return load_record<RunRecord>(ledger, kRunFile); }
@@ -205,18 +219,28 @@ void store_incarnation(Disk& ledger, uint32_t number) {
   store_file(ledger, fmt::format("{}.incarnation", number), "");
 }
 
-void commit_manifest(Disk& ledger, const Manifest& manifest) {
-  const std::string name = manifest_file(manifest.epoch);
-  if (store_record(ledger, name, manifest)) return;
-  const auto rival = load_manifest(ledger, manifest.epoch);
-  if (!rival || rival->previous != manifest.previous) ledger.remove(name);
-  if (!store_record(ledger, name, manifest))
-    throw Error("another coordinator has committed epoch {} to this folder", manifest.epoch);
+void restore_manifest(Disk& ledger, const Manifest& manifest) {
+  mend_file(ledger, manifest_file(manifest.epoch), seal(encode(manifest)));
+}
+
+void join_old_epochs(Disk& ledger, EpochNumber epoch) {
+  ledger.join_before(segments_file({epoch}));
+  ledger.join_before(manifest_file(epoch));
 }
 
 void commit_epoch(Disk& ledger, const Manifest& manifest, std::span<const Bytes> segments) {
   store_segments(ledger, manifest, segments);
-  commit_manifest(ledger, manifest);
+  if (!store_record(ledger, manifest_file(manifest.epoch), manifest)) {
+    std::vector<Candidate> rivals;
+    add_originals(ledger, manifest.epoch, rivals);
+    const auto is_committed = [&](const Candidate& rival) {
+      return rival.manifest.previous == manifest.previous;
+    };
+    if (std::ranges::any_of(rivals, is_committed))
+      throw Error("another coordinator has committed epoch {} to this folder", manifest.epoch);
+    restore_manifest(ledger, manifest);
+  }
+  join_old_epochs(ledger, manifest.epoch);
 }
 
 void store_replacements(Disk& ledger, uint32_t number, std::span<const Manifest> manifests, uint32_t model) {
@@ -225,10 +249,11 @@ void store_replacements(Disk& ledger, uint32_t number, std::span<const Manifest>
   mend_file(ledger, fmt::format("{}{}", number, kReplacedSuffix), seal(encode(record)));
 }
 
-void commit_replacements(Disk& ledger, uint32_t incarnation, std::span<const Manifest> replacements) {
+void commit_replacements(Disk& ledger, uint32_t incarnation, std::span<const Manifest> replacements,
+                         std::span<const std::string> damaged) {
   store_replacements(ledger, incarnation, replacements, kModel);
-  for (const auto& [number, name] : numbered(ledger.list_others(""), kReplacedSuffix)) {
-    if (!load_record<ReplacedRecord>(ledger, name)) ledger.remove(name);
+  for (const std::string& name : damaged) {
+    if (name != fmt::format("{}{}", incarnation, kReplacedSuffix)) ledger.remove(name);
   }
   ledger.sync("");
 }
@@ -301,23 +326,24 @@ std::optional<Manifest> load_manifest(ReadableDisk& ledger, EpochNumber epoch) {
   return manifest && manifest->epoch == epoch ? manifest : std::nullopt;
 }
 
-std::optional<Manifest> load_newest_manifest(ReadableDisk& ledger, VirtualTime known) {
+std::optional<Manifest> load_newest_manifest(ReadableDisk& ledger, VirtualTime known, bool is_under_way) {
   const std::vector<std::string> all = ledger.list("");
-  if (!numbered(all, kReplacedSuffix).empty()) {
-    const auto history = load_manifests(ledger);
-    return history && !history->epochs.empty() ? std::optional(history->epochs.back()) : std::nullopt;
-  }
   const auto names = numbered(all, ".manifest");
-  std::optional<Manifest> newest;
-  std::optional<Manifest> later;
-  for (auto name = names.rbegin(); name != names.rend() && (!later || later->end > known); ++name) {
+  const bool has_replacements = !numbered(all, kReplacedSuffix).empty();
+  if (names.empty() && !has_replacements) return std::nullopt;
+  std::optional<Manifest> newest, later;
+  for (auto name = names.rbegin(); name != names.rend() && !has_replacements; ++name) {
     auto manifest = load_manifest(ledger, name->first);
     if (!manifest) continue;
-    if (!later || (later->epoch == manifest->epoch + 1 && later->previous != manifest->identity()))
-      newest = manifest;
+    if (!later && manifest->end <= known) return manifest;
+    if (!is_under_way || (later && later->previous != manifest->identity()) || manifest->end < known) break;
+    if (!later) newest = manifest;
+    if (manifest->end == known || manifest->epoch == 0) return newest;
     later = std::move(manifest);
   }
-  return newest;
+  // Some may be another run's, which a backup has mixed in.
+  const auto history = load_manifests(ledger);
+  return history && !history->epochs.empty() ? std::optional(history->epochs.back()) : std::nullopt;
 }
 
 void remove_strays(Disk& ledger, const History& history) {
@@ -328,7 +354,7 @@ void remove_strays(Disk& ledger, const History& history) {
     if (const auto original = load_manifest(ledger, manifest.epoch))
       committed.insert(segments_file(*original));
   }
-  for (const std::string& name : history.is_complete() ? ledger.list("") : ledger.list_others("")) {
+  for (const std::string& name : ledger.list_others("")) {
     const bool is_unused = history.is_complete() && name.ends_with(".segments") && !committed.contains(name);
     if (is_unused || NewFile::is_unfinished(name)) ledger.remove(name);
   }

@@ -38,8 +38,11 @@ void store_incarnation(Disk& ledger, uint32_t number);
 // The segments are durable before the manifest is. Throws Error if the epoch has a sound manifest already.
 void commit_epoch(Disk& ledger, const Manifest& manifest, std::span<const Bytes> segments);
 
-// The second step of that.
-void commit_manifest(Disk& ledger, const Manifest& manifest);
+// For one that was committed elsewhere. Whatever has its name gives way.
+void restore_manifest(Disk& ledger, const Manifest& manifest);
+
+// Once `epoch` is committed. It seldom has anything to do (joined_files.hpp).
+void join_old_epochs(Disk& ledger, EpochNumber epoch);
 
 // A second copy of each committed manifest, which alone names the files that its epoch read. Not durable.
 void store_spare(Disk& ledger, RunId run, const Manifest& manifest);
@@ -59,8 +62,9 @@ std::string segments_file(const Manifest& manifest);
 void store_segments(Disk& ledger, const Manifest& manifest, std::span<const Bytes> segments);
 
 // All or none, and from then on the history is today's model's. `incarnation` is later than any that replaced
-// before.
-void commit_replacements(Disk& ledger, uint32_t incarnation, std::span<const Manifest> replacements);
+// before. `damaged` are the History's damaged_records, which this one makes needless.
+void commit_replacements(Disk& ledger, uint32_t incarnation, std::span<const Manifest> replacements,
+                         std::span<const std::string> damaged = {});
 
 // The same for manifests from elsewhere, which leave the history `model`'s and prove nothing else.
 void store_replacements(Disk& ledger, uint32_t number, std::span<const Manifest> manifests, uint32_t model);
@@ -96,8 +100,10 @@ std::string newest_file(const History& history);
 // As it was first committed. Nothing if it is missing or damaged.
 std::optional<Manifest> load_manifest(ReadableDisk& ledger, EpochNumber epoch);
 
-// Of the chain. It seldom reads any that end before `known`. Nothing if there is none.
-std::optional<Manifest> load_newest_manifest(ReadableDisk& ledger, VirtualTime known);
+// Of the chain, or else one that ends no later than `known`. Nothing if there is none. It seldom reads those
+// before `known` if a run `is_under_way`, which is asked often.
+std::optional<Manifest> load_newest_manifest(ReadableDisk& ledger, VirtualTime known,
+                                             bool is_under_way = true);
 
 // Nothing if only its segments could tell, and they are damaged.
 std::optional<VirtualTime> start_of(ReadableDisk& ledger, const Manifest& manifest);

@@ -17,7 +17,7 @@ void store_segments(Disk& ledger, const Manifest& manifest, std::span<const Byte
   NewFile file(ledger, segments_file(manifest));
   if (std::ranges::any_of(segments, is_private_segment)) file.close_to_others();
   for (const Bytes& segment : segments) file.append(segment);
-  file.finish();
+  if (!file.finish()) file.replace();  // a damaged one
 }
 
 bool matches(const SegmentRef& reference, ByteView segment) {
@@ -26,14 +26,16 @@ bool matches(const SegmentRef& reference, ByteView segment) {
 
 std::optional<std::vector<Bytes>> load_segments(ReadableDisk& ledger, const Manifest& manifest) {
   if (manifest.is_stand_in()) return std::nullopt;
-  const Bytes file = ledger.read_or_none(segments_file(manifest));
-  ByteView rest = file;
   std::vector<Bytes> segments;
-  for (const SegmentRef& reference : manifest.segments) {
-    if (!matches(reference, segments.emplace_back(rest.substr(0, reference.bytes)))) return std::nullopt;
-    rest.remove_prefix(reference.bytes);
-  }
-  if (!rest.empty()) return std::nullopt;
+  const auto is_sound = [&](ByteView rest) {
+    segments.clear();
+    for (const SegmentRef& reference : manifest.segments) {
+      if (!matches(reference, segments.emplace_back(rest.substr(0, reference.bytes)))) return false;
+      rest.remove_prefix(reference.bytes);
+    }
+    return rest.empty();
+  };
+  if (!ledger.read_accepted(segments_file(manifest), is_sound)) return std::nullopt;
   return segments;
 }
 
@@ -45,7 +47,12 @@ std::map<PartitionId, Bytes> load_some_segments(ReadableDisk& ledger, const Mani
        offset += manifest.segments[part].bytes, ++part) {
     if (!parts.contains(part)) continue;
     Bytes segment = ledger.read_or_none(segments_file(manifest), offset, manifest.segments[part].bytes);
-    if (matches(manifest.segments[part], segment)) segments[part] = std::move(segment);
+    const auto has_it = [&](ByteView file) {
+      segment = file.substr(std::min<uint64_t>(offset, file.size()), manifest.segments[part].bytes);
+      return matches(manifest.segments[part], segment);
+    };
+    if (matches(manifest.segments[part], segment) || ledger.read_accepted(segments_file(manifest), has_it))
+      segments[part] = std::move(segment);
   }
   return segments;
 }

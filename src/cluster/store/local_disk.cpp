@@ -24,6 +24,10 @@ constexpr size_t kCopiedBytes = 4 << 20;
 constexpr size_t kFilesPerRemover = 128;
 constexpr size_t kRemoversMax = 7;
 
+// A disk is short of room with less free than this share of it, and than this. That is twice what a worker's
+// checkpoints leave to its records.
+constexpr uint64_t kAmpleShare = 8, kAmpleBytes = 512 << 20;
+
 bool are_one_file(const std::optional<struct stat>& a, const std::optional<struct stat>& b) {
   return a && b && a->st_ino != 0 && a->st_ino == b->st_ino && a->st_dev == b->st_dev;
 }
@@ -66,6 +70,14 @@ void LocalDisk::check_room(const std::string& name, uint64_t bytes) const {
     throw Error("less than {} MB would be left on the disk of {}", spared_bytes_ / 1'000'000, path_.string());
 }
 
+bool LocalDisk::is_short_of_room(uint64_t bytes) {
+  const Call call(*this);
+  struct statvfs status {};
+  if (fstatvfs(root_.get(), &status) < 0 || status.f_blocks == 0) return false;  // The write will tell.
+  const uint64_t ample = std::min(status.f_blocks * status.f_frsize / kAmpleShare, kAmpleBytes);
+  return status.f_bavail * status.f_frsize < ample + bytes;
+}
+
 Fd LocalDisk::open(const std::string& name, int flags) const {
   return Fd(static_cast<int>(RoomWait::write(path_ / name, [&] {
     return openat(root_.get(), name.empty() ? "." : name.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, mode_);
@@ -77,6 +89,7 @@ void LocalDisk::fail(const char* action, const std::string& name) const {
   const std::string text =
       fmt::format("cannot {} {}: {}", action, (path_ / name).string(), std::generic_category().message(code));
   if (code == EIO || code == EBADMSG || code == EUCLEAN) throw Unreadable("{}", text);
+  if (code == EACCES) throw Forbidden("{}", text);
   throw Error("{}", text);
 }
 

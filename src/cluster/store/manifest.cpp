@@ -102,6 +102,7 @@ Pins History::pins() const {
 void History::take_replacements(const std::vector<Manifest>& replacements) {
   for (const Manifest& manifest : replacements) epochs.replace(manifest);
   unproven.clear();
+  damaged_records.clear();
   is_of_another_model = false;
   model = kModel;
 }

@@ -220,6 +220,8 @@ struct History {
   // Epochs that must be run again and replaced before anything new is committed: the damaged ones, or all.
   std::set<EpochNumber> unproven;
   bool is_of_another_model = false;  // so they may well come out differently
+  // The files of replacements that could not be read. All that they may have replaced is among those epochs.
+  std::vector<std::string> damaged_records;
 
   // What the next manifest must give as `previous`.
   uint64_t head() const { return epochs.empty() ? run.id : epochs.back().identity(); }

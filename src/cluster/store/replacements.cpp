@@ -29,13 +29,14 @@ void Replacements::add(Disk& ledger, const Manifest& original, Incarnation incar
   manifests_[manifest.epoch] = std::move(manifest);
 }
 
-std::vector<Manifest> Replacements::commit(Disk& ledger, Incarnation incarnation, const Pins& pins) const {
+std::vector<Manifest> Replacements::commit(Disk& ledger, Incarnation incarnation, const Pins& pins,
+                                           std::span<const std::string> damaged) const {
   CHECK(!manifests_.empty());
   std::vector<Manifest> all;
   all.reserve(manifests_.size());
   for (const auto& [epoch, manifest] : manifests_) all.push_back(manifest);
   all.back().pins.insert(all.back().pins.end(), pins.begin(), pins.end());
-  commit_replacements(ledger, incarnation.number, all);
+  commit_replacements(ledger, incarnation.number, all, damaged);
   return all;
 }
 

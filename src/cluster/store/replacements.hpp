@@ -16,8 +16,9 @@ class Replacements {
   void add(Disk& ledger, const Manifest& original, Incarnation incarnation, const EpochTiming& timing,
            const Seams& seams, std::span<const Bytes> segments);
 
-  // `pins` are those made meanwhile. Returns the new manifests.
-  std::vector<Manifest> commit(Disk& ledger, Incarnation incarnation, const Pins& pins) const;
+  // `pins` are those made meanwhile, and `damaged` the History's damaged_records. Returns the new manifests.
+  std::vector<Manifest> commit(Disk& ledger, Incarnation incarnation, const Pins& pins,
+                               std::span<const std::string> damaged) const;
 
  private:
   std::map<EpochNumber, Manifest> manifests_;

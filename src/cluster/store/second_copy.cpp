@@ -20,6 +20,7 @@ void keep_manifests(Disk& state, const RunFolder& folder, std::span<const Manife
   for (const Stretch& batch : batches) {
     const auto some = copies.first(batch.end - batch.first);
     mend_file(state, folder.manifests(batch), seal(encode(std::vector(some.begin(), some.end()))));
+    state.join_before(folder.manifests(batch));
     copies = copies.subspan(some.size());
   }
 }

@@ -40,16 +40,21 @@ Bytes seal(ByteView content);
 // Nothing if the record is damaged. Throws VersionError.
 std::optional<Bytes> unseal(ByteView record);
 
+// Nothing if it is damaged.
+template <class T>
+std::optional<T> parse_record(ByteView sealed) try {
+  const auto content = unseal(sealed);
+  return content ? std::optional(decode<T>(*content)) : std::nullopt;
+} catch (const DecodeError&) {
+  return std::nullopt;
+}
+
 // Nothing if the file is missing or damaged.
 template <class T>
 std::optional<T> load_record(ReadableDisk& disk, const std::string& name) {
-  const auto content = unseal(disk.read_or_none(name));
-  if (!content) return std::nullopt;
-  try {
-    return decode<T>(*content);
-  } catch (const DecodeError&) {
-    return std::nullopt;
-  }
+  std::optional<T> record;
+  disk.read_accepted(name, [&](ByteView copy) { return (record = parse_record<T>(copy)).has_value(); });
+  return record;
 }
 
 // A file on its way to the disk. It leaves nothing behind unless it is finished.

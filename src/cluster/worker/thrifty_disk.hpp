@@ -24,6 +24,7 @@ class ThriftyDisk final : public Disk {
   bool rename(const std::string& from, const std::string& to) override { return disk_.rename(from, to); }
   void rename_over(const std::string& from, const std::string& to) override { disk_.rename_over(from, to); }
   void remove(const std::string& name) override { disk_.remove(name); }
+  void join_before(const std::string& name) override { disk_.join_before(name); }
 
  private:
   void admit(const std::string& name, uint64_t bytes);

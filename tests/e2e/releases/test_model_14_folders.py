@@ -2,7 +2,7 @@
 import pytest
 
 from harness import slowlight
-from stored_folders import MODEL, assert_readable, assert_rebuilt, played, unpack
+from stored_folders import MODEL, afresh_command, assert_readable, assert_rebuilt, contents, played, unpack
 
 
 @pytest.fixture
@@ -43,6 +43,13 @@ def test_a_stopped_one_goes_on_under_todays_model(old):
 
 def test_so_does_one_with_joined_epochs(old):
     assert go_on(old("long_stopped")).text(0) == old("long").text(0)
+
+
+def test_a_stopped_one_with_that_releases_player_is_left_as_it_is(old):
+    output = old("stopped_player")
+    before = contents(output.path)
+    refusal = slowlight("resume", output.path, "--threads", 1, status=2)
+    assert "`minimal`" in refusal.stderr and afresh_command(refusal) and contents(output.path) == before
 
 
 def test_todays_release_has_a_version_of_its_own(old):

@@ -87,7 +87,9 @@ stop_after() {  # NAME EPOCH ARGUMENT...
   kill $! && wait $! || true
 }
 stop_after stopped 000005 x/lab.yaml --set variant=sprayed --set dilation=20000 --epoch 300ms
-stop_after stopped_player 000003 x/jobs.yaml --set variant=lossy --set dilation=20000 --epoch 300ms
+cp x/lab bin/guests/minimal  # a bundled player that is small enough to keep
+stop_after stopped_player 000003 x/lab.yaml --set variant=sprayed --set dilation=20000 --epoch 300ms \
+  --set 'programs=[{run: [minimal, flows, "{index}"]}]'
 
 # Over 1,000 epochs, of which the first 500 are only in joined files.
 cat >x/long.yaml <<'END'

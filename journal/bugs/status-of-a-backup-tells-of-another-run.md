@@ -1,0 +1,8 @@
+# `status` of a backup gave the committed time of an earlier run
+
+- **Found by:** a model, as the control of another case.
+- **How it showed:** it showed the end of the first run's last epoch.
+- **Cause:** it went back from the highest manifest only as far as the summary's time, and never asked whose chain that was.
+- **Fix:** unless a run is under way and the chain meets the summary's very end, it reads the history from the record.
+- **Test:** `test_a_backup_that_held_a_longer_run_is_the_run_that_was_copied_last`.
+- **Cost:** `status` reads all manifests of a folder that has no coordinator and is ahead of its summary.
