@@ -81,7 +81,7 @@ Json sweep_status(const Path& folder) {
                     {"committed_ns", summary.value("virtual_ns", int64_t{0})}});
   }
   const bool is_complete =
-      std::ranges::all_of(runs, [](const Json& run) { return run["state"] == "complete"; });
+      !runs.empty() && std::ranges::all_of(runs, [](const Json& run) { return run["state"] == "complete"; });
   std::string progress;
   if (is_going) std::getline(std::ifstream(folder / kSweepProgress), progress);
   return {{"state", is_going      ? "running"

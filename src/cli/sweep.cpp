@@ -29,14 +29,13 @@ void say_end(bool complete, const Path& output) {
 int run_again(const Options& options, std::optional<LaunchWatch>& watch) {
   const Path folder = canonical(options.experiment.file);
   const StoredSweep stored(options.experiment.file);
-  if (!options.varied.empty() || !options.experiment.overrides.empty())
-    throw InputError(
-        "a sweep's folder runs again as it was. For --set or --vary, name an experiment's file.");
+  if (!options.varied.empty())
+    throw InputError("a sweep's folder runs again as it was. For --vary, name an experiment's file.");
   const Path place = is_within(fs::current_path(), folder) ? folder.parent_path() : Path();
   const Path output = options.output.empty() ? place / folder.stem().concat("-again.sweep") : options.output;
   if (is_within(weakly_canonical(absolute(output)), folder))
     throw InputError("-o {} is in the folder that is to run again. Choose another.", output.string());
-  const Combinations runs = stored.combinations();
+  const Combinations runs = stored.combinations(options.experiment.overrides);
   const ExperimentSource source(runs.at(0).file);
   watch.reset();
   const bool complete = run_sweep(source, runs, output, options.cluster, options.workers_each);

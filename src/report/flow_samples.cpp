@@ -39,7 +39,8 @@ std::map<std::string, FlowSamples> read_flow_samples(const Path& folder, const j
 }
 
 json slowdown_table(const std::string& kind, std::span<const FlowSamples* const> runs) {
-  Slowdowns slowdowns({kind}, std::filesystem::temp_directory_path());
+  const char* const scratch = std::getenv("TMPDIR");  // which need be there only if they spill
+  Slowdowns slowdowns({kind}, scratch != nullptr && *scratch != '\0' ? scratch : "/tmp");
   for (const FlowSamples* run : runs) {
     for (const auto& sample : run->by_slowdown)
       slowdowns.add(0, sample.bytes, sample.slowdown, sample.outlived);

@@ -23,8 +23,8 @@ std::string cells_in(const std::set<std::string>& columns, const auto& values) {
 
 }  // namespace
 
-LiveTable::LiveTable(Path path, std::string header, std::vector<RunRows> rows)
-    : path_(std::move(path)), header_(std::move(header)), rows_(std::move(rows)) {
+LiveTable::LiveTable(Store store, std::string header, std::vector<RunRows> rows)
+    : store_(std::move(store)), header_(std::move(header)), rows_(std::move(rows)) {
   write();
   writer_ = std::jthread([this](const std::stop_token& stop) { keep_up(stop); });
 }
@@ -79,7 +79,7 @@ void LiveTable::write() {
   const std::string whole = table_text(header_, rows_);
   has_changed_ = false;
   lock.unlock();
-  replace_file_durably(path_, whole);
+  store_(whole);
 }
 
 }  // namespace slowlight

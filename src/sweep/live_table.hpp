@@ -4,6 +4,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <string>
@@ -25,8 +26,10 @@ std::string table_text(const std::string& header, const std::vector<RunRows>& ru
 
 class LiveTable {
  public:
+  using Store = std::function<void(ByteView text)>;
+
   // `rows` has the lines of each run. Writes the first version. Throws Error.
-  LiveTable(Path path, std::string header, std::vector<RunRows> rows);
+  LiveTable(Store store, std::string header, std::vector<RunRows> rows);
 
   void set(size_t run, RunRows rows);
 
@@ -37,7 +40,7 @@ class LiveTable {
   void keep_up(const std::stop_token& stop);
   void write();
 
-  Path path_;
+  Store store_;
   std::string header_;
 
   std::mutex mutex_;  // guards the next two

@@ -36,9 +36,9 @@ class StoredRunFiles final : public InputFiles {
   bool follows_shell_;
 };
 
-LoadedExperiment load_stored(const Path& file, InputFiles& machine) {
-  StoredRunFiles files(machine, file);
-  return ExperimentSource(file).load({}, files);
+LoadedExperiment load_stored(const Combination& run, InputFiles& machine) {
+  StoredRunFiles files(machine, run.file);
+  return ExperimentSource(run.file).load(run.overrides, files);
 }
 
 }  // namespace
@@ -46,12 +46,15 @@ LoadedExperiment load_stored(const Path& file, InputFiles& machine) {
 PinnedFiles::PinnedFiles(const ExperimentSource& source, const Path& folder, std::vector<std::string> hidden)
     : source_(source),
       hidden_(std::move(hidden)),
+      parent_(folder.parent_path()),
       blobs_(folder),
       originals_(std::make_shared<Originals>(folder, Survey(source.launch_ns()))) {}
 
 PinnedFiles::~PinnedFiles() {
-  std::error_code ignored;
-  remove_all(blobs_.folder(), ignored);
+  try {
+    parent_.remove(blobs_.folder().filename());
+  } catch (const Error&) {  // They only take room.
+  }
 }
 
 std::string PinnedFiles::answer(const std::string& question, const Lookup& lookup) {
@@ -71,8 +74,7 @@ void PinnedFiles::settle(const std::string& question, const std::string& answer)
 }
 
 LoadedExperiment PinnedFiles::load(const Combination& run) {
-  LoadedExperiment loaded =
-      run.file.empty() ? source_.load(run.overrides, *this) : load_stored(run.file, *this);
+  LoadedExperiment loaded = run.file.empty() ? source_.load(run.overrides, *this) : load_stored(run, *this);
   loaded.launch_ns = source_.launch_ns();
   loaded.originals = originals_;
   return loaded;

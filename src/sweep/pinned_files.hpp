@@ -7,6 +7,7 @@
 
 #include "cluster/inputs/experiment_source.hpp"
 #include "cluster/inputs/identity.hpp"
+#include "cluster/store/local_disk.hpp"
 #include "sweep/combinations.hpp"
 
 namespace slowlight {
@@ -43,6 +44,7 @@ class PinnedFiles final : private InputFiles {
 
   const ExperimentSource& source_;
   std::vector<std::string> hidden_;
+  LocalDisk parent_;  // held open, since another sweep may take its path
   BlobFolder blobs_;
   std::shared_ptr<Originals> originals_;
   std::map<std::string, bool> naming_words_;  // whether each names anything, by folder and word

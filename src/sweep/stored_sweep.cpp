@@ -16,11 +16,17 @@ StoredSweep::StoredSweep(const Path& folder) : folder_(holds_sweep(folder) ? fol
   }
 }
 
-Combinations StoredSweep::combinations() const {
-  Combinations all{.keys = keys_of_sweep(folder_), .count = runs_.size()};
+Combinations StoredSweep::combinations(const std::vector<std::string>& overrides) const {
+  Combinations all{.overrides = overrides, .keys = keys_of_sweep(folder_), .count = runs_.size()};
+  for (const std::string& each : overrides) {
+    const std::string set = each.substr(0, each.find('=')) + '.';
+    for (const std::string& key : all.keys) {
+      if (!set.starts_with(key + '.') && !(key + '.').starts_with(set)) continue;
+      throw InputError("--set {}: each run keeps `{}` as it was, since the sweep varied that.", each, key);
+    }
+  }
   for (const ListedRun& run : runs_)
-    all.stored.push_back(
-        {.name = run.name, .values = run.values, .file = folder_ / run.name / "experiment.yaml"});
+    all.stored.push_back({run.name, run.values, overrides, folder_ / run.name / "experiment.yaml"});
   return all;
 }
 

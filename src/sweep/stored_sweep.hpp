@@ -18,7 +18,8 @@ class StoredSweep {
   explicit StoredSweep(const Path& folder);
 
   const std::vector<ListedRun>& runs() const { return runs_; }
-  Combinations combinations() const;
+  // Throws InputError if one of `overrides` touches a varied key.
+  Combinations combinations(const std::vector<std::string>& overrides = {}) const;
 
   // Prints how the digests of the new sweep in `output` compare. False if any differs.
   bool compare_with(const Path& output) const;

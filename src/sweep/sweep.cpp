@@ -13,7 +13,6 @@
 #include "cluster/dispatcher.hpp"
 #include "cluster/monitor/launch_watch.hpp"
 #include "cluster/store/ledger.hpp"
-#include "cluster/store/local_disk.hpp"
 #include "files/secrets.hpp"
 #include "report/report.hpp"
 #include "results/result_writer.hpp"
@@ -22,13 +21,14 @@
 #include "sweep/listing.hpp"
 #include "sweep/live_table.hpp"
 #include "sweep/local_state.hpp"
+#include "sweep/run_damage.hpp"
+#include "sweep/sweep_folder.hpp"
 #include "sweep/table.hpp"
 
 namespace slowlight {
 namespace {
 
 constexpr const char* kPinnedFolder = ".pinned";
-constexpr const char* kReport = "report.html";
 
 // The thread that reads runs for the report gives way to those that keep the workers busy.
 constexpr int kReaderNiceness = 19;
@@ -48,11 +48,10 @@ class Sweep {
                        output.string());
     }
     if (is_new_) replace_file_durably(output / kSweepTable, table_header(sweep));
-    if (!folder_.emplace(output).try_lock())
-      throw InputError("another sweep is working on {}.", output.string());
+    folder_.emplace(output);
     try {
       for (const Path& file : source.files()) close_like(file, output);
-      for (const char* name : {kSweepTable, kMeansTable, kReport}) remove_drafts_of(output / name);
+      folder_->remove_drafts();
       options_.hidden.push_back(output);
       files_.emplace(source, output / kPinnedFolder, hidden_paths(options_));
       plan();
@@ -60,7 +59,7 @@ class Sweep {
     } catch (const std::exception&) {
       files_.reset();
       if (!is_new_) throw;
-      for (const char* name : {kSweepTable, "lock"}) folder_->remove(name);
+      for (const char* name : {kSweepTable, "lock"}) folder_->disk().remove(name);
       if (!existed) rmdir(output.c_str());
       throw;
     }
@@ -95,10 +94,10 @@ class Sweep {
              .on_queued_again = [this](JobId job) { show_status(pending_[job], ""); },
              .on_end = [this](JobId job, const Outcome& outcome) { on_end(pending_[job], outcome); },
              .describe = [this](const Scheduler::Progress& progress) { return publish(describe(progress)); },
-             .folder = &*folder_});
+             .folder = &folder_->disk()});
     publisher_.join();
     table().close();
-    remove(output_ / kSweepProgress);
+    folder_->disk().remove(kSweepProgress);
   }
 
   bool has_failures() const { return failures_ > 0; }
@@ -118,8 +117,12 @@ class Sweep {
       if (const auto complete = reported_.find(index); complete != reported_.end()) {
         try {
           add(complete->second.get());
-          if (const auto damage = damage_to_tables(runs.back())) mark_damaged(index, *damage);
+          if (const auto damage = damage_to(runs.back())) mark_damaged(index, *damage);
         } catch (const std::exception& error) {
+          if (is_sound(folder)) {
+            unread_ = fmt::format("{} cannot be read here: {}", folder.string(), error.what());
+            continue;
+          }
           miss({folder, "BROKEN", error.what()});
           std::fprintf(stderr, "%s is damaged: %s\n", folder.c_str(), error.what());
           mark_damaged(index, error.what());
@@ -141,22 +144,22 @@ class Sweep {
     return runs;
   }
 
-  void write_means() const {
+  void write_means() {
     Means means(sweep_);
     if (!means.has_seeds()) return;
     for (const auto& [index, run] : begun_) {
       if (run.is_complete) means.add(sweep_.at(index), complete_summary(run.folder), output_ / run.folder);
     }
-    replace_file_durably(output_ / kMeansTable, means.table());
+    folder_->write(kMeansTable, means.table());
   }
 
   void write_report(std::vector<ReportedRun> runs, std::vector<MissingRun> missing) try {
+    if (!unread_.empty()) throw Error("the report was not written, since {}", unread_);
     if (runs.empty()) return;
     if (set_damaged_apart(runs, missing)) ++failures_;
-    replace_file_durably(
-        output_ / kReport,
-        render_report(report_data(std::move(runs), missing, {sweep_.keys.begin(), sweep_.keys.end()})));
-    fmt::print("The report is {}\n", (output_ / kReport).string());
+    folder_->write(kSweepReport, render_report(report_data(std::move(runs), missing,
+                                                           {sweep_.keys.begin(), sweep_.keys.end()})));
+    fmt::print("The report is {}\n", (output_ / kSweepReport).string());
   } catch (const InputError& error) {
     fmt::print("There is no report: {}\n", error.what());
   }
@@ -172,9 +175,13 @@ class Sweep {
   // The earlier one stays until a run begins, since the machines may yet be refused.
   LiveTable& table() {
     if (table_) return *table_;
-    keep_earlier_table();
-    for (const char* name : {kMeansTable, kReport}) folder_->remove(name);  // they are of the earlier table
-    return table_.emplace(output_ / kSweepTable, table_header(sweep_), std::move(first_rows_));
+    // Once their inputs have changed, no command could write the results that this one leaves out.
+    if (!std::ranges::includes(folders_in_use(), runs_listed_as("complete", output_))) folder_->keep_tables();
+    if (!pending_.empty() ||
+        table_text(table_header(sweep_), first_rows_) != folder_->disk().read_or_none(kSweepTable))
+      folder_->remove_means_and_report();  // they are of the earlier table
+    return table_.emplace([this](ByteView text) { folder_->write(kSweepTable, text); }, table_header(sweep_),
+                          std::move(first_rows_));
   }
 
   // A folder that was cleared out cannot be rebuilt. It keeps its figures if an earlier table had the same.
@@ -183,6 +190,7 @@ class Sweep {
     const Path folder = output_ / begun_.at(index).folder;
     if (!exists(folder / kLedgerFolder) && has_figures_of(old_tables_, read_summary(folder))) return;
     begun_.at(index).is_complete = false;
+    folder_->remove_means_and_report();
     show_status(index, kDamagedStatus, reason);
   }
 
@@ -197,22 +205,6 @@ class Sweep {
     std::set<std::string> names;
     for (const auto& [index, run] : begun_) names.insert(run.folder);
     return names;
-  }
-
-  // If it has results that the new one leaves out. Once their inputs have changed, no command could write it
-  // again.
-  void keep_earlier_table() const {
-    if (std::ranges::includes(folders_in_use(), runs_listed_as("complete", output_))) return;
-    const auto numbered = [&](const Path& name, int number) {
-      return output_ / fmt::format("{}.{}{}", name.stem().string(), number, name.extension().string());
-    };
-    int number = 1;
-    while (exists(numbered(kSweepTable, number))) ++number;
-    for (const char* name : {kReport, kMeansTable, kSweepTable}) {
-      if (exists(output_ / name)) replace_file_durably(numbered(name, number), read_file(output_ / name));
-    }
-    std::fprintf(stderr, "The table of the earlier sweep in this folder is kept as %s\n",
-                 numbered(kSweepTable, number).c_str());
   }
 
   // Loads every combination, so that a mistake in the last is found before the first is run.
@@ -291,7 +283,8 @@ class Sweep {
     Job job{.output = output_ / run.name,
             .load = [this, run] { return files_->load(run); },
             .resumes = begun_.contains(index),
-            .quiet = true};
+            .quiet = true,
+            .check_place = [this] { folder_->check_in_place(); }};
     if (job.resumes) {
       const auto loaded = resumed_[index] = std::async(std::launch::deferred, job.load);
       job.load = [loaded] { return loaded.get(); };
@@ -312,7 +305,9 @@ class Sweep {
   // For `status`, which can do without it.
   const std::string& publish(std::string line) {
     if (std::exchange(progress_, std::move(line)) != progress_)
-      asio::post(publisher_, [this, text = progress_] { std::ofstream(output_ / kSweepProgress) << text; });
+      asio::post(publisher_, [this, text = progress_] {
+        if (folder_->disk().is_in_place()) std::ofstream(output_ / kSweepProgress) << text;
+      });
     return progress_;
   }
 
@@ -340,6 +335,7 @@ class Sweep {
     Outcome outcome = reported;
     nlohmann::json summary = nlohmann::json::object();
     try {
+      folder_->check_in_place();
       outcome = checked(index, run, reported);
       summary = outcome.status == Outcome::Status::kComplete ? complete_summary(run.name)
                                                              : read_summary(output_ / run.name);
@@ -361,8 +357,8 @@ class Sweep {
   const Combinations& sweep_;
   Path output_;
   ClusterOptions options_;
-  bool is_new_ = false;              // the folder was empty
-  std::optional<LocalDisk> folder_;  // for its lock
+  bool is_new_ = false;  // the folder was empty
+  std::optional<SweepFolder> folder_;
   std::optional<PinnedFiles> files_;
   std::map<size_t, Begun> begun_;    // by combination
   std::vector<size_t> pending_;      // the combinations that are not complete
@@ -375,6 +371,7 @@ class Sweep {
   std::map<size_t, std::shared_future<LoadedExperiment>> resumed_;  // the experiments of those under way
   SweepSize size_;
   std::string progress_;
+  std::string unread_;  // why a sound run could not be read
   size_t done_ = 0;
   size_t failures_ = 0;
   std::map<size_t, std::future<ReportedRun>> reported_;  // of the complete runs

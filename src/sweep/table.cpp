@@ -83,7 +83,7 @@ std::vector<std::string> wrong_tables(const Path& folder) {
   Means means(sweep);
   for (const ListedRun& listed : table_of_sweep(folder)) {
     const Json summary = read_summary(folder / listed.name);
-    if (listed.status != "complete" || summary.value("model", 1U) != kModel) return {};
+    if (summary.value("model", 1U) != kModel) return {};
     const Combination run{listed.name, listed.values};
     rows.push_back(table_rows(run, summary, folder / run.name));
     if (means.has_seeds()) means.add(run, summary, folder / run.name);

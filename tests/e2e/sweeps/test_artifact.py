@@ -49,6 +49,8 @@ def test_a_folder_runs_again_without_its_project_and_a_changed_digest_is_named(l
     (first / "sweep.csv").write_text((first / "sweep.csv").read_text().replace(last["digest"], "0f"))
     assert f"{last['run']} differs" in slowlight("sweep", first, "-o", again, status=1).stdout
     assert "as it was" in slowlight("sweep", first, "--set", "seed=3", "-o", again, status=2).stderr
+    slowlight("sweep", first, "--set", "hide=[absent]", "-o", lab.path / "hidden", *SMALL, status=1)
+    assert "absent" in (lab.path / "hidden" / last["run"] / "experiment.yaml").read_text()
     assert "Choose another" in slowlight("sweep", first, "-o", first, status=2).stderr
     shutil.rmtree(first / last["run"])
     assert last["run"] in slowlight("sweep", first, "-o", again, status=2).stderr

@@ -1,0 +1,81 @@
+"""A sweep keeps its tables until it has better ones, and says what is amiss with its runs."""
+import os
+import signal
+import subprocess
+
+import yaml
+
+from harness import PATIENCE_S, SLOWLIGHT, experiment, program, slowlight, wait_until
+from rebuilding import contents, flip
+
+TABLES = "sweep.csv", "means.csv", "report.html"
+FLOWS = {"topology": {"fat_tree": {"racks_per_pod": 1, "hosts_per_rack": 2}},
+         "programs": [{"run": ["transport", "{index}", "{flows}"]}],
+         "traffic": {"permutation": {"size": "10kB"}}}
+
+
+def command(lab, settings=FLOWS, seeds="1,2"):
+    (lab.inputs / "e.yaml").write_text(yaml.safe_dump(settings))
+    return ("sweep", lab.inputs / "e.yaml", "-o", lab.path / "out", "--vary", f"seed={seeds}", "--local", "1",
+            "--threads", "1")
+
+
+def tables(lab):
+    return [(lab.path / "out" / name).read_bytes() for name in TABLES]
+
+
+def kill_at(path, calls, *arguments):
+    done = subprocess.run(["strace", "-f", "-o", "/dev/null", "-P", path, "-e", f"inject={calls}:signal=KILL",
+                           SLOWLIGHT, *arguments], timeout=PATIENCE_S)
+    assert done.returncode == -signal.SIGKILL
+
+
+def test_a_complete_one_keeps_its_means_while_its_runs_are_read_again(lab):
+    slowlight(*command(lab))
+    before = tables(lab)
+    kill_at(lab.path / "out/seed=2/flows.csv", "openat", *command(lab))
+    assert tables(lab) == before
+
+
+def test_one_that_was_killed_before_its_first_run_is_not_complete(lab):
+    kill_at(lab.path / "out/.pinned", "/^mkdir", *command(lab))
+    assert slowlight("status", lab.path / "out").stdout.startswith("aborted")
+
+
+def test_a_damaged_input_is_named_and_then_mended(lab):
+    (lab.inputs / "data").write_text("x" * 12345)
+    line = command(lab, experiment(program(0, "wc", "data")))
+    slowlight(*line)
+    copies = lab.path.glob("out/seed=1/committed/files/*")
+    stored = next(path for path in copies if path.stat().st_size == 12345)
+    stored.chmod(0o600)
+    flip(stored)
+    slowlight(*line, status=1)
+    assert (lab.path / "out/sweep.csv").read_text().count(",damaged,") == 2
+    slowlight(*line)
+    slowlight("verify", lab.path / "out")
+
+
+def test_a_missing_scratch_folder_makes_no_run_damaged(lab):
+    slowlight(*command(lab), env={**os.environ, "TMPDIR": str(lab.path / "missing")})
+    assert all(tables(lab))
+    slowlight("verify", lab.path / "out")
+
+
+def test_verify_names_a_table_that_a_resume_has_left_behind(lab):
+    slowlight(*command(lab))
+    table = lab.path / "out/sweep.csv"
+    table.write_text(table.read_text().replace("seed=2,2,complete", "seed=2,2,aborted"))
+    assert "sweep.csv is not" in slowlight("verify", lab.path / "out", status=1).stdout
+
+
+def test_one_whose_folder_was_replaced_writes_nothing_there(lab):
+    old = lab.spawn(*command(lab, experiment(program(0, "sleep", 3000), stop="3000s", dilation=1), "1..3"))
+    wait_until(lambda: list(lab.path.glob("out/*/committed/run")))
+    old.send_signal(signal.SIGSTOP)
+    (lab.path / "out").rename(lab.path / "first")
+    slowlight(*command(lab))
+    before = contents(lab.path / "out")
+    old.send_signal(signal.SIGCONT)
+    assert old.wait(PATIENCE_S) != 0
+    assert contents(lab.path / "out") == before and not (lab.path / "out/seed=3").exists()
