@@ -105,7 +105,7 @@ def test_status_does_not_go_back_to_the_summary_while_the_ledger_is_rebuilt(stag
     behind = (stage.output / "summary.json").read_bytes()
     stage.reach()
     stage.kill("head", 0, 1, 2)
-    shutil.rmtree(stage.output / "committed")
+    (stage.output / "committed").rename(stage.path / "lost")  # at once, since `status` is being asked
     (stage.output / "summary.json").write_bytes(behind)
     stage.resume(3)
     stage.wait_for(lambda: "looking for the workers' copies" in stage.log())

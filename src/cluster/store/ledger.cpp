@@ -336,14 +336,15 @@ std::optional<Manifest> load_newest_manifest(ReadableDisk& ledger, VirtualTime k
     auto manifest = load_manifest(ledger, name->first);
     if (!manifest) continue;
     if (!later && manifest->end <= known) return manifest;
-    if (!is_under_way || (later && later->previous != manifest->identity()) || manifest->end < known) break;
     if (!later) newest = manifest;
+    if (!is_under_way || (later && later->previous != manifest->identity()) || manifest->end < known) break;
     if (manifest->end == known || manifest->epoch == 0) return newest;
     later = std::move(manifest);
   }
   // Some may be another run's, which a backup has mixed in.
   const auto history = load_manifests(ledger);
-  return history && !history->epochs.empty() ? std::optional(history->epochs.back()) : std::nullopt;
+  if (!history) return newest;
+  return history->epochs.empty() ? std::nullopt : std::optional(history->epochs.back());
 }
 
 void remove_strays(Disk& ledger, const History& history) {
