@@ -156,6 +156,16 @@ Document& descend(Document& parent, std::string_view path, std::string_view key,
   return entry;
 }
 
+void assign(Document& root, std::span<const std::string_view> keys, Document value) {
+  Document* target = &root;
+  for (auto parts = keys; !parts.empty();) {
+    const std::string_view key = take_key(*target, parts);
+    target = &descend(*target, trim({keys.front().data(), key.data()}, ".["), key, value);
+  }
+  replace(*target, std::move(value));
+  join_spellings(root);
+}
+
 }  // namespace
 
 void overlay(Document& base, const Document& changes) {
@@ -193,20 +203,17 @@ void apply_override(Document& root, const std::string& assignment) {
   if (trim(std::string_view(assignment).substr(equals + 1)).empty())
     throw InputError("{}: the value is missing.\nGive one, or null to remove the key.", origin);
   Document value = parse_value(assignment.substr(equals + 1), origin);
-  Document* target = &root;
-  for (std::span<const std::string_view> parts = keys; !parts.empty();) {
-    const bool is_choice = is_removal(value) && parts.size() + 1 == keys.size() && holds_choices(keys[0]);
-    const std::string_view key = take_key(*target, parts);
-    if (is_choice && !has_key(*target, key))
-      throw InputError("{}: {} has no {} to take anything from.\nCheck its spelling.", origin, keys[0], key);
-    if (is_choice && parts.empty()) {
-      remove_choice(*target, key);
-      return;
-    }
-    target = &descend(*target, trim({keys.front().data(), key.data()}, ".["), key, value);
+  if (is_removal(value) && keys.size() > 1 && holds_choices(keys[0])) {
+    Document& choices = root.entry(keys[0]);
+    std::span<const std::string_view> parts = std::span(keys).subspan(1);
+    const std::string_view name = take_key(choices, parts);
+    if (!has_key(choices, name))
+      throw InputError("{}: {} has no {} to take anything from.\nCheck its spelling.", origin, keys[0], name);
+    if (parts.empty()) return void(remove_choice(choices, name));
   }
-  replace(*target, std::move(value));
-  join_spellings(root);
+  // The old value may stand under other spellings, with which a map would be merged.
+  if (value.kind == Kind::kMap) assign(root, keys, {.origin = origin});
+  assign(root, keys, std::move(value));
 }
 
 }  // namespace slowlight

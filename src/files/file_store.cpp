@@ -80,6 +80,9 @@ void FileStore::guard_results(const Path& output, const Pins& asked) {
   if (const Path above = fs::canonical(output).parent_path();
       exists(above / kSweepTable) && exists(above / "lock"))
     results_.push_back(above);
+  for (const auto& [path, pin] : pinner_.contents()) {
+    if (is_file(pin)) close_results_like(pin);
+  }
   for (const Pin& pin : asked) {
     if (private_mode(pin) != 0) close_results_like(pin);
   }

@@ -22,8 +22,8 @@ class FileStore {
   void take_over(const Path& blob_folder, Survey earlier);
 
   // A run's records have the name, size and hash of all that guests use, and its results follow from that. So
-  // before a guest is told of a private file or folder, `output` and its sweep's folder are closed as that
-  // is. Guests have already `asked` for some.
+  // once the launch has copied a private file, or before a guest is told of one or of a private folder,
+  // `output` and its sweep's folder are closed as that is. Guests have already `asked` for some.
   void guard_results(const Path& output, const Pins& asked = {});
 
   // As Pinner's.

@@ -1,6 +1,8 @@
 // Comparing paths by their spelling alone.
 #pragma once
 
+#include <fnmatch.h>
+
 #include <algorithm>
 
 #include "base/file.hpp"
@@ -18,6 +20,12 @@ bool is_within_any(const Path& path, const auto& folders) {
 
 bool leads_to_any(const Path& path, const auto& places) {
   return std::ranges::any_of(places, [&](const auto& place) { return is_within(place, path); });
+}
+
+// Whether it fits one of the shell's `patterns`.
+bool matches_any(const Path& name, const auto& patterns) {
+  return std::ranges::any_of(patterns,
+                             [&](const char* pattern) { return fnmatch(pattern, name.c_str(), 0) == 0; });
 }
 
 }  // namespace slowlight

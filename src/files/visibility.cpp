@@ -1,41 +1,11 @@
 #include "files/visibility.hpp"
 
-#include <fnmatch.h>
-
 #include <deque>
 
 #include "files/paths.hpp"
 
 namespace slowlight {
 namespace {
-
-// What anyone on the machine may read below these is visible.
-constexpr const char* kSoftware[] = {"/bin", "/lib", "/lib32", "/lib64", "/nix", "/opt", "/sbin", "/usr"};
-
-// The same for these entries of /etc, which belong to software. The rest describes the machine or its users.
-constexpr const char* kSoftwareSettings[] = {"alternatives",
-                                             "ca-certificates",
-                                             "crypto-policies",
-                                             "debian_version",
-                                             "fonts",
-                                             "gnutls",
-                                             "java*",
-                                             "ld.so.cache",
-                                             "ld.so.conf*",
-                                             "libibverbs.d",
-                                             "locale.alias",
-                                             "mime.types",
-                                             "nginx",
-                                             "openmpi",
-                                             "os-release",
-                                             "perl",
-                                             "pki",
-                                             "protocols",
-                                             "python*",
-                                             "services",
-                                             "ssl",
-                                             "terminfo",
-                                             "ucx"};
 
 // What C libraries and shells look up in /etc unasked. A host is another machine, so their absence is no
 // news.
@@ -56,14 +26,6 @@ constexpr const char* kJobLogs[] = {"slowlight-job-[0-9]*.out"};
 
 constexpr int kLinksFollowedMax = 40;
 
-// What a program in PREFIX/bin needs from PREFIX: a virtual environment, or an installation in a home folder.
-constexpr const char* kPrefixParts[] = {"lib", "lib64", "libexec", "pyvenv.cfg"};
-
-bool matches(const Path& name, const auto& patterns) {
-  return std::ranges::any_of(patterns,
-                             [&](const char* pattern) { return fnmatch(pattern, name.c_str(), 0) == 0; });
-}
-
 // Left by a native run in the experiment's folder. A guest that appended to it would report its rows again.
 bool is_result(const std::string& name) {
   return name == "completions.csv" || name == "carried.csv" || name == "program_counters.csv" ||
@@ -74,11 +36,6 @@ bool is_result(const std::string& name) {
 constexpr const char* kStateNames[] = {"run-????????????????", "clock-*-????"};
 
 }  // namespace
-
-bool is_software(const Path& path) {
-  if (is_within_any(path, kSoftware) || path == "/etc") return true;
-  return is_within(path, "/etc") && matches(*std::next(path.begin(), 2), kSoftwareSettings);
-}
 
 Visibility::Visibility(const FilePolicy& policy, Originals& originals, Pinned pinned)
     : originals_(originals), pinned_(std::move(pinned)) {
@@ -209,10 +166,11 @@ bool Visibility::is_state(const Path& path, const struct stat& status) const {
            originals_.nature(folder / "id") == Nature::kRecord;
   };
   if (leads_to_any(path, shown_) || (is_software(path) && !is_within_any(path, shown_))) return false;
-  if ((path.filename() == "id" || matches(path.filename(), kStateNames)) && is_workers(path.parent_path()))
+  if ((path.filename() == "id" || matches_any(path.filename(), kStateNames)) &&
+      is_workers(path.parent_path()))
     return true;
   if (!S_ISDIR(status.st_mode)) return false;
-  if (matches(path.filename(), kStateNames) && holds(path, "checkpoints") && holds(path, "pages"))
+  if (matches_any(path.filename(), kStateNames) && holds(path, "checkpoints") && holds(path, "pages"))
     return true;
   return (holds(path, "turn") && holds(path, "head") && path.extension() == ".state") ||
          (is_within_any(path, shown_) && !leads_to_any(path, anchors_) && is_workers(path));
@@ -291,7 +249,7 @@ uint32_t Visibility::private_mode(const Path& path, const struct stat& status) c
 }
 
 bool Visibility::is_private(const Path& folder) {
-  return matches(folder, kMachineFolders) || matches(folder, kScratchFolders);
+  return matches_any(folder, kMachineFolders) || matches_any(folder, kScratchFolders);
 }
 
 bool Visibility::is_passage(const Path& folder) const {
@@ -331,15 +289,15 @@ std::optional<Sight> Visibility::sight_by_place(const Path& path) const {
   if (path.parent_path() == experiment_folder_ && is_result(path.filename()) && !leads_to_any(path, shown_))
     return Sight::kWithheld;
   if (path.filename() == kEmptyFolderMarker) return Sight::kHidden;
-  if (matches(path.filename(), kJobLogs) && !named_.contains(path)) return Sight::kHidden;
+  if (matches_any(path.filename(), kJobLogs) && !named_.contains(path)) return Sight::kHidden;
   if (is_asked_for(path) || is_software(path) || leads_to_any(path, shown_) || leads_to_any(path, anchors_))
     return std::nullopt;
   // Python compiles a module anew if it misses this, so no answer depends on it.
   if (path.filename() == "__pycache__") return Sight::kHidden;
-  if (matches(path.parent_path(), kMachineFolders)) return Sight::kHidden;
-  if (matches(path.parent_path(), kScratchFolders)) return Sight::kWithheld;
+  if (matches_any(path.parent_path(), kMachineFolders)) return Sight::kHidden;
+  if (matches_any(path.parent_path(), kScratchFolders)) return Sight::kWithheld;
   if (path.parent_path() == "/etc")
-    return matches(path.filename(), kMachineSettings) ? Sight::kHidden : Sight::kWithheld;
+    return matches_any(path.filename(), kMachineSettings) ? Sight::kHidden : Sight::kWithheld;
   return std::nullopt;
 }
 
@@ -357,7 +315,7 @@ bool Visibility::could_withhold(const Path& path) const {
 bool Visibility::could_list(const Path& path) const { return could_show(path) && !is_passing(path); }
 
 bool Visibility::is_passing(const Path& path) const {
-  return matches(path.filename(), kPassingNames) && !named_.contains(path) && !leads_to_any(path, shown_);
+  return matches_any(path.filename(), kPassingNames) && !named_.contains(path) && !leads_to_any(path, shown_);
 }
 
 Sight Visibility::sight(const Path& path, const struct stat& status) const {
@@ -382,13 +340,6 @@ Sight Visibility::sight(const Path& path, const struct stat& status) const {
   const bool is_program = nature == Nature::kBinary || (nature == Nature::kScript && is_executable) ||
                           (may_have_been && !is_machines_state(path));
   return is_program ? Sight::kReachable : Sight::kWithheld;
-}
-
-std::vector<Path> installation_of(const Path& folder) {
-  std::vector<Path> parts;
-  if (folder.filename() != "bin" || is_software(folder)) return parts;
-  for (const char* part : kPrefixParts) parts.push_back(folder.parent_path() / part);
-  return parts;
 }
 
 std::vector<std::string> paths_in(const std::string& word) {

@@ -192,6 +192,7 @@ Path PackedFiles::write(const Path& root) {
   for (const Path& folder : folders) {
     if (is_empty(folder)) replace_file(folder / kEmptyFolderMarker, "");
   }
+  for (const Path& folder : std::span(folders).subspan(1)) permissions(folder, static_cast<fs::perms>(0755));
   for (const auto& [path, mode] : private_modes_) {
     if (files_.contains(path)) permissions(place_of(path), static_cast<fs::perms>(mode));
   }

@@ -132,6 +132,8 @@ variants: {v: {host: {linux: {sysctl: {net: {ipv4: {tcp_ecn: null}}}}}}}
   const std::pair<const char*, const char*> removals[] = {
       {"host.linux.sysctl.net.ipv4.tcp_ecn=null", "tcp_ecn"},
       {"variant=v", "tcp_ecn"},
+      {"host.linux.sysctl.net.ipv4={tcp_sack: 0}", "tcp_ecn"},
+      {"switch.by_rate.100Gbps={port_buffer: 1MB}", "7kB"},
       {"host.linux.sysctl.net.ipv4=null", "tcp_ecn"},
       {"host.linux.sysctl.net.core.somaxconn=null", "somaxconn"},
       {"host.linux.config.CONFIG_HZ_250=null", "HZ_250"},

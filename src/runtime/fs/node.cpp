@@ -267,7 +267,7 @@ void Node::report_withheld(bool is_whole) const {
 }
 
 void Node::record_modes(bool is_new) const {
-  for (const Node* at = this; at != nullptr && at->zone == Zone::kWorking; at = at->parent) {
+  for (const Node* at = this; at->zone == Zone::kWorking && at->parent != nullptr; at = at->parent) {
     const bool is_folder = at->type == NodeType::kFolder;
     if (!is_folder && (at->type != NodeType::kFile || at->from_launcher)) continue;
     if (at->permissions == (is_folder ? 0755 : 0644) && !(is_new && at == this)) continue;

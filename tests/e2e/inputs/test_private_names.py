@@ -49,6 +49,18 @@ def test_a_folder_that_is_rebuilt_is_closed_again(shared):
     assert b"HUSH" not in what_others_see(output.path)
 
 
+def test_a_private_file_that_only_an_argument_names_closes_the_results(shared):
+    file = project(shared, "true", "key", files={"exp/key": "1234"})
+    (shared / "exp/key").chmod(0o600)
+    assert run(file, shared / "out").path.stat().st_mode & 0o077 == 0
+
+
+def test_the_mode_of_a_removed_file_is_not_taken_for_its_folders(shared):
+    script = "exec 3>>a 4>b; rm a b; chmod 600 /dev/fd/4; echo more >&3; echo done"
+    output = run(project(shared, script, files={"exp/a": "old"}), shared / "out")
+    assert b"done" in what_others_see(output.path / "hosts")
+
+
 def test_a_closed_working_folder_closes_the_results(shared):
     file = with_closed(shared, "echo more >>data/H*", "exp", folder="exp")
     outside = shutil.move(file, shared)
@@ -68,11 +80,13 @@ def test_what_a_program_closes_is_in_no_open_record(shared, script):
 
 
 def test_a_pack_has_the_modes_that_programs_saw(shared):
-    file = with_closed(shared, "ls -l data; cat data/*", "exp/data/HUSH", 0o400)
+    file = with_closed(shared, "ls -l data open; cat data/*", "exp/data/HUSH", 0o400)
+    (shared / "exp/open").mkdir()
     (shared / "exp/data").chmod(0o750)
     slowlight("sweep", file, "--vary", "seed=1", "-o", shared / "sweep", *ONE)
-    slowlight("pack", shared / "sweep", "-o", shared / "pack")
-    assert [path.stat().st_mode & 0o777 for path in sorted(shared.glob("pack/files/data*"))] == [0o750]
+    slowlight("pack", shared / "sweep", "-o", shared / "pack", umask=0o077)
+    modes = [(shared / "pack/files" / name).stat().st_mode & 0o777 for name in ("data", "open")]
+    assert modes == [0o750, 0o755]
     assert (shared / "pack/files/data/HUSH").stat().st_mode & 0o777 == 0o400
 
 
