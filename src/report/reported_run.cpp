@@ -8,7 +8,9 @@
 #include "base/error.hpp"
 #include "base/guest_paths.hpp"
 #include "base/percent_escape.hpp"
+#include "experiment/document.hpp"
 #include "experiment/rdma_defaults.hpp"
+#include "experiment/switch_groups.hpp"
 #include "experiment/taken_defaults.hpp"
 #include "experiment/units.hpp"
 #include "report/audit.hpp"
@@ -67,8 +69,26 @@ void identify(ReportedRun& run) {
   note_versions(run, description);
 }
 
-// Flow, size, topology and transport files are part of the identity's settings, and so are known only by what
-// they gave.
+void note_switch_codes(ReportedRun& run, const Experiment& experiment) {
+  if (experiment.switches.codes.empty()) return;
+  Document document = parse_document(read_file(run.folder / "experiment.yaml"), "experiment.yaml");
+  const Setting resolved(document);
+  for (const SwitchGroup& group : switch_groups(resolved["switch"], Topology(experiment.topology), true)) {
+    if (const auto& own = experiment.switches.tiers.at(group.place).own)
+      run.versions[group.keys["own"]["code"].text()] = experiment.switches.codes.at(own->file).hash;
+  }
+}
+
+// One without load is written down, but not stored, so their places may differ.
+std::string key_of_background(const RunSettings& settings, std::string_view name) {
+  for (const auto& [key, value] : settings) {
+    if (key.starts_with("traffic.backgrounds.") && key.ends_with(".name") && value == name)
+      return key.substr(0, key.rfind('.'));
+  }
+  return "";
+}
+
+// The files that settings name are part of the identity's settings, and so are known only by what they gave.
 void note_data_files(ReportedRun& run, Experiment experiment) {
   const auto note = [&](const std::string& key, const auto& content) {
     if (const auto file = run.settings.find(key); file != run.settings.end() && file->second != kFeatureOn)
@@ -84,19 +104,16 @@ void note_data_files(ReportedRun& run, Experiment experiment) {
     note(key, points);
     note(key + ".cdf", points);
   };
-  note("topology.file", experiment.topology.graph);
+  note("topology.file", encode(experiment.topology.graph) + encode(experiment.topology.fat_tree));
   if (const auto& rdma = experiment.host.rdma; rdma && rdma->code)
     note("host.rdma.transport", rdma->code->hash);
-  std::string switch_codes;
-  for (const TierSettings& tier : experiment.switches.tiers)
-    switch_codes += tier.own ? experiment.switches.codes.at(tier.own->file).hash : "";
-  for (const std::string layer : {"", "tor.", "aggregation.", "core."})
-    note("switch." + layer + "own.code", switch_codes);
+  note_switch_codes(run, experiment);
   if (!experiment.traffic) return;
   TrafficSettings& traffic = *experiment.traffic;
   if (traffic.background) note_sizes("traffic.sizes", traffic.background->sizes);
-  for (size_t place = 0; const BackgroundSettings& background : traffic.named_backgrounds)
-    note_sizes(fmt::format("traffic.backgrounds.{}.sizes", place++), background.sizes);
+  for (const BackgroundSettings& background : traffic.named_backgrounds)
+    note_sizes(key_of_background(run.settings, traffic.classes.name_of(background.kind)) + ".sizes",
+               background.sizes);
   if (traffic.request_reply) {
     note_sizes("traffic.request_reply.request", traffic.request_reply->request);
     note_sizes("traffic.request_reply.reply", traffic.request_reply->reply);

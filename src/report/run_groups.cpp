@@ -1,6 +1,6 @@
 #include "report/run_groups.hpp"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <map>
@@ -40,10 +40,12 @@ struct Pool {
 
 std::string name_of(const Path& folder) { return canonical(folder).filename().string(); }
 
-bool differ_in_a_version(const ReportedRun& a, const ReportedRun& b) {
-  return std::ranges::any_of(a.versions, [&](const auto& version) {
-    return b.versions.contains(version.first) && b.versions.at(version.first) != version.second;
-  });
+std::vector<std::string> files_that_differ(const ReportedRun& a, const ReportedRun& b) {
+  std::vector<std::string> files;
+  for (const auto& [file, version] : a.versions) {
+    if (b.versions.contains(file) && b.versions.at(file) != version) files.push_back(file);
+  }
+  return files;
 }
 
 // Where the written settings are the same, what was read differs, or the run was made twice. Such pools go by
@@ -64,12 +66,15 @@ std::vector<RunSettings> settings_that_tell(const std::vector<Pool>& pools,
       if (pool.is_aborted || other.is_aborted) continue;
       if (&other == &pool || each_written[&other - pools.data()] != each_written[all.size() - 1]) continue;
       const bool are_of_two_sweeps = pool.sweep && other.sweep && pool.sweep != other.sweep;
-      if (!are_of_two_sweeps || !differ_in_a_version(first_run(pool), first_run(other))) {
+      const std::vector<std::string> edited = files_that_differ(first_run(pool), first_run(other));
+      if (!are_of_two_sweeps || edited.empty()) {
         if (name_of(other.folder) == name_of(pool.folder)) settings[kRunKey] = pool.folder;
         settings.emplace(kRunKey, name_of(pool.folder));
       }
       if (other.identity.settings != pool.identity.settings) {
-        settings["inputs"] = "the flow, size or topology file of " + name_of(pool.folder);
+        settings["inputs"] = edited.empty()
+                                 ? "the files that the settings of " + name_of(pool.folder) + " name"
+                                 : fmt::format("{} as in {}", fmt::join(edited, ", "), name_of(pool.folder));
       } else if (const auto file = pool.identity.first_conflict(other.identity)) {
         settings["inputs"] = fmt::format("{} as in {}", *file, name_of(pool.folder));
       }

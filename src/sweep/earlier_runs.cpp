@@ -1,9 +1,12 @@
 #include "sweep/earlier_runs.hpp"
 
+#include <fmt/ranges.h>
+
 #include "cluster/run/folder_mark.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/local_disk.hpp"
 #include "experiment/executable.hpp"
+#include "experiment/input_files.hpp"
 #include "sweep/table.hpp"
 
 namespace slowlight {
@@ -34,6 +37,28 @@ bool never_began(const Path& folder) {
   return std::ranges::none_of(LocalDisk(folder / kLedgerFolder).list(""), [](const std::string& name) {
     return name.ends_with(".manifest") || name.ends_with(".segments");
   });
+}
+
+// The first few, of those that its settings named. A trace may have one for each rank.
+std::vector<std::string> edited_files(const Path& folder, const LoadedExperiment& loaded) {
+  constexpr size_t kFilesMax = 4;
+  std::vector<std::string> files;
+  const auto stored = StoredInputs::in(folder, false);
+  if (!stored) return files;
+  std::map<Path, const std::string*> texts;  // by their places then, and by those that a move has given them
+  for (const auto& [question, text] : stored->answers) {
+    const auto file = InputFiles::file_read_by(question);
+    if (!file) continue;
+    texts.emplace(*file, &text);
+    texts[(loaded.experiment.folder / file->lexically_relative(stored->inputs.experiment.folder))
+              .lexically_normal()] = &text;
+  }
+  for (const auto& [question, now] : loaded.answers) {
+    const auto file = InputFiles::file_read_by(question);
+    if (file && texts.contains(*file) && *texts.at(*file) != now && files.size() < kFilesMax)
+      files.push_back(*file);
+  }
+  return files;
 }
 
 }  // namespace
@@ -86,7 +111,10 @@ std::optional<std::string> EarlierRuns::claim(const Combination& run, LoadedExpe
   if (!held) return std::nullopt;
   require_todays_model(own, *held);
   if (run.file.empty() && takes_path_of(own, loaded)) return claim(run, loaded = files_.load(run));
-  refuse(own, "was run with other settings, or another topology, size or flow file");
+  if (const auto edited = edited_files(own, loaded); !edited.empty())
+    refuse(own, fmt::format("read {}, which {} changed since", fmt::join(edited, " and "),
+                            edited.size() == 1 ? "has" : "have"));
+  refuse(own, "was run with other settings, or other files that they name");
 }
 
 // An environment that was activated then, is not now, and was never used stays on the PATH: the search along

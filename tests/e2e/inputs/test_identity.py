@@ -117,7 +117,8 @@ def test_a_sweep_knows_its_runs_after_a_move_and_refuses_them_once_an_input_has_
 
     file = make(after, 2)
     refusal = sweep(file, "--vary", "seed=1,2,3", status=2)
-    assert "seed=1" in refusal and ("flow file" if make in (flow_file, size_file) else "input") in refusal
+    assert "seed=1" in refusal and "input" in refusal
+    assert make not in (flow_file, size_file) or f"read {after}/" in refusal
     assert not (after / "s" / "seed=3").exists()
     slowlight("run", file, "--set", "seed=3", "-o", lab.path / "changed", *ONE)
     assert sorted(groups(after / "s", lab.path / "changed").values()) == [1, 2]
