@@ -4,6 +4,7 @@
 #include <map>
 
 #include "report/flow_spans.hpp"
+#include "results/jobs.hpp"
 
 namespace slowlight {
 namespace {
@@ -35,10 +36,24 @@ void add_lanes(const std::vector<JobFlow>& flows, int64_t gap_ns_min, json& time
   timeline.update({{"senders", by_host.size()}, {"sending", stretches}});
 }
 
+constexpr int64_t kComputation = -1;  // in place of a flow's id
+
+// The job's last flow, or the computation with which a trace ends after that.
+JobFlow last_step(const Path& folder, std::string_view job, const std::vector<JobFlow>& flows) {
+  JobFlow last = std::ranges::max(flows, {}, &JobFlow::to_ns);
+  if (!exists(folder / kTraceEndsName)) return last;
+  for (TableReader row(folder / kTraceEndsName, "class,host,after,delay_ns,end_ns"); row.next();) {
+    if (row.text(0) != job || row.text(4).empty() || row.integer(4) <= last.to_ns) continue;
+    last = {kComputation, row.text(2).empty() ? -1 : row.integer(2), row.integer(1),
+            row.integer(4) - row.integer(3), row.integer(4)};
+  }
+  return last;
+}
+
 // It ends where it leaves the job.
 void add_path(const std::vector<JobFlow>& flows, const JobFlow& last, json& timeline) {
   std::vector<JobFlow> path{last};
-  while (path.size() < flows.size()) {
+  while (path.size() < flows.size() + (last.id == kComputation ? 1 : 0)) {
     const auto before = std::ranges::lower_bound(flows, path.back().after, {}, &JobFlow::id);
     if (before == flows.end() || before->id != path.back().after) break;
     path.push_back(*before);
@@ -64,7 +79,7 @@ json job_timelines(const Path& folder, const json& summary) {
   });
   for (const auto& [name, flows] : jobs) {
     if (flows.empty()) continue;
-    const JobFlow last = std::ranges::max(flows, {}, &JobFlow::to_ns);
+    const JobFlow last = last_step(folder, name, flows);
     json& timeline = timelines.emplace_back(json{{"name", name}});
     add_lanes(flows, (last.to_ns - std::ranges::min(flows, {}, &JobFlow::from_ns).from_ns) / kGapsMax,
               timeline);

@@ -41,7 +41,10 @@ json flow_groups(const json& summary) {
   for (const json& job : summary.value("jobs", json::array())) {
     const auto [place, is_new] = places.emplace(job.at("class"), groups.size());
     if (is_new) groups.push_back({{"class", job.at("class")}, {"size", "all"}});
-    groups[place->second]["job"] = job;
+    for (const auto& figure : job.items()) {
+      if (!figure.value().is_null() || figure.key() == "completion_ns")
+        groups[place->second]["job"][figure.key()] = figure.value();
+    }
   }
   return groups.empty() || summary.value("status", "") != "complete" ? json::array({json::object()}) : groups;
 }
@@ -76,6 +79,12 @@ SeedFigures::Values SeedFigures::of_row(size_t place) const {
   Values values = rows_[place].values;
   for (const char* count : {"flows", "unfinished", "outlived"}) {
     if (values.contains(count)) values[count].resize(seeds_);
+  }
+  // The seeds in which a job finished are no fair sample.
+  if (const auto times = values.find("job_completion_ns"); times != values.end()) {
+    std::erase_if(values, [jobs = times->second.size()](const auto& column) {
+      return column.first.starts_with("job_") && column.second.size() != jobs;
+    });
   }
   return values;
 }

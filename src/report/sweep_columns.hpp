@@ -63,7 +63,7 @@ nlohmann::json with_infinite_incasts(nlohmann::json summary);
 std::map<std::string, int64_t> program_counters(const nlohmann::json& summary);
 
 // What kFlowColumns point into, for each of a run's rows. A job is in its class's row for all sizes. It gets
-// one even if none of its flows is measured.
+// one even if none of its flows is measured. A null in them is infinite, and what is unknown is left out.
 nlohmann::json flow_groups(const nlohmann::json& summary);
 
 // The figures of complete runs that differ only in their seed.
