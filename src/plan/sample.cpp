@@ -17,20 +17,38 @@ namespace {
 constexpr double kMemoryGrowth = 2;  // a whole run touches about this many times what a sample does
 constexpr int kWarmUpParts = 3;      // the first of these parts of a sample is left out
 
-// In the epochs that end after `from`.
-double bytes_delivered(const Path& output, VirtualTime from) {
+// In all, by the end of each epoch, and at time zero.
+std::map<VirtualTime, double> bytes_delivered(const Path& output) {
   EpochDisk ledger(output / kLedgerFolder);
   const auto history = load_history(ledger);
   if (!history) throw Error("the sample in {} is damaged", output.string());
   std::map<uint64_t, uint64_t> totals;  // by host
+  std::map<VirtualTime, double> by_then{{kTimeZero, 0}};
   double bytes = 0;
   for (const Manifest& manifest : history->epochs) {
-    for (const HostTotals& host : load_epoch(ledger, manifest).hosts) {
-      const uint64_t before = std::exchange(totals[host.host], host.bytes_delivered);
-      if (manifest.end > from) bytes += host.bytes_delivered - before;
-    }
+    for (const HostTotals& host : load_epoch(ledger, manifest).hosts)
+      bytes += host.bytes_delivered - std::exchange(totals[host.host], host.bytes_delivered);
+    by_then[manifest.end] = bytes;
   }
-  return bytes;
+  return by_then;
+}
+
+double bytes_after(const std::map<VirtualTime, double>& delivered, VirtualTime from) {
+  return delivered.rbegin()->second - std::prev(delivered.upper_bound(from))->second;
+}
+
+// The latest start of an epoch, up to `from`, after which the sample still has its load. What follows a load
+// that is over early is a trickle, which tells nothing of a byte's cost.
+VirtualTime start_under_load(const std::map<VirtualTime, double>& delivered, VirtualTime load_start,
+                             VirtualTime from) {
+  constexpr double kRateShareMin = 0.5;  // of the whole sample's
+  const auto [end, bytes] = *delivered.rbegin();
+  auto epoch = delivered.lower_bound(std::min(from, end));
+  for (; epoch != delivered.begin(); --epoch) {
+    const double time_share = std::min(1.0, to_seconds(end - epoch->first) / to_seconds(end - load_start));
+    if (bytes - epoch->second >= kRateShareMin * time_share * bytes) break;
+  }
+  return std::min(from, epoch->first);
 }
 
 }  // namespace
@@ -68,7 +86,9 @@ Sample read_sample(const Path& output, VirtualTime load_start, double threads) {
   const auto last_busy = std::find_if(rows.rbegin(), rows.rend(),
                                       [](const pacing::CostRow& row) { return row.costs.windows > 0; });
   if (last_busy == rows.rend()) throw Error("nothing happens in the sample. Make it longer with --sample.");
-  const VirtualTime from = std::min(load_start + (end - load_start) / kWarmUpParts, last_busy->start);
+  const std::map<VirtualTime, double> delivered = bytes_delivered(output);
+  const VirtualTime from = start_under_load(
+      delivered, load_start, std::min(load_start + (end - load_start) / kWarmUpParts, last_busy->start));
   double loaded_s = 0;
   for (const pacing::CostRow& row : rows) {
     if (row.partition == last_busy->partition && row.start >= std::min(from, load_start))
@@ -80,8 +100,7 @@ Sample read_sample(const Path& output, VirtualTime load_start, double threads) {
   sample.threads = threads;
   const double wall_s = nlohmann::json::parse(read_file(output / "summary.json")).at("wall_s");
   sample.setup_s = std::max(0.0, wall_s - loaded_s);
-  sample.flow_bytes_per_s =
-      bytes_delivered(output, rows.front().start) / to_seconds(end - rows.front().start);
+  sample.flow_bytes_per_s = bytes_after(delivered, rows.front().start) / to_seconds(end - rows.front().start);
   return sample;
 }
 

@@ -28,7 +28,7 @@ struct Sample {
 Sample mean_window(std::span<const pacing::CostRow> rows);
 
 // Leaves out the first epochs after `load_start`, in which memory is touched for the first time and the links
-// are still filling, unless there is no other.
+// are still filling, unless the others lack the load.
 Sample read_sample(const Path& output, VirtualTime load_start, double threads);
 
 }  // namespace slowlight

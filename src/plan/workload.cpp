@@ -7,6 +7,7 @@
 
 #include "experiment/ideal_time.hpp"
 #include "placement/placement.hpp"
+#include "results/jobs.hpp"
 #include "traffic/generator.hpp"
 
 namespace slowlight {
@@ -57,20 +58,34 @@ struct LinkQueues {
 };
 
 // Calls `visit(flow, done)` for each flow that begins before the stop. One that waits is given as a flow that
-// does not, and starts when it would begin on an empty network. `done` is when it would then end.
-void for_each_unwaited_flow(const Experiment& experiment, const auto& visit) {
+// does not, and starts when it would begin on an empty network. `done` is when it would then end. All that
+// belongs to a job is also added to `jobs`, as unfinished.
+void for_each_unwaited_flow(const Experiment& experiment, const auto& visit, Jobs* jobs = nullptr) {
   const TrafficSettings& traffic = experiment.traffic.value();
-  if (!traffic.has_waits()) return for_each_flow(traffic, [&](const Flow& flow) { visit(flow, flow.start); });
+  if (!traffic.has_waits() && jobs == nullptr)
+    return for_each_flow(traffic, [&](const Flow& flow) { visit(flow, flow.start); });
   const Topology topology(experiment.topology);
   IdealTimes ideals(experiment, topology);
   for_each_flow(traffic, [&](Flow flow) {
     const IdealFlow ideal = ideals.next(flow, traffic.waits_of(flow));
+    if (jobs != nullptr && flow.is_in_job()) jobs->add(flow, kNever, ideal, ideals.latency(flow));
     if (ideal.begins >= experiment.stop) return;
     const VirtualTime done = flow.start + std::min(ideal.time, experiment.stop - flow.start);
     flow.start = std::chrono::floor<std::chrono::nanoseconds>(ideal.begins);
     flow.after = kNoFlow;
     visit(flow, done);
   });
+  if (jobs == nullptr) return;
+  for (const IdealEnd& end : ideals.trace_ends())
+    jobs->add_end(traffic.listed.front().kind, kNever, end.time);
+}
+
+// On an empty network. kNever if the stop cuts one.
+VirtualTime end_of(Jobs& jobs) {
+  VirtualTime end;
+  for (const JobSummary& job : jobs.summaries([](FlowClass) { return Chain{}; }))
+    end = std::max(end, job.ideal ? job.start + *job.ideal : kNever);
+  return end;
 }
 
 // From `middle` on, moved to the traffic's start.
@@ -111,14 +126,21 @@ Workload estimate_workload(const Experiment& experiment) {
   double awaited_ps = to_ps(traffic.last_start());  // a cool-down ends once the measured flows are done
   double last_ps = 0;
   VirtualTime all_done;
-  for_each_unwaited_flow(experiment, [&](const Flow& flow, VirtualTime done) {
-    if (traffic.awaits(flow)) all_done = std::max(all_done, done);
+  const bool has_jobs = traffic.has_waits() || traffic.has_jobs();
+  Jobs jobs(experiment, topology);
+  const auto serve = [&](const Flow& flow, VirtualTime done) {
+    if (traffic.awaits(flow) && !flow.is_endless()) all_done = std::max(all_done, done);
     if (to_ps(flow.start) > awaited_ps && !traffic.awaits(flow)) return;
     if (!flow.is_inside()) workload.flow_bytes += flow.bytes;
     const double done_ps = queues.serve(flow);
     last_ps = std::max(last_ps, done_ps);
     if (traffic.awaits(flow)) awaited_ps = std::max(awaited_ps, done_ps);
-  });
+  };
+  for_each_unwaited_flow(experiment, serve, has_jobs ? &jobs : nullptr);
+  const VirtualTime jobs_end = has_jobs ? end_of(jobs) : kTimeZero;
+  all_done = std::max(all_done, jobs_end);
+  awaited_ps = std::max<double>(awaited_ps, to_ps(jobs_end));
+  last_ps = std::max<double>(last_ps, to_ps(jobs_end));
   // What either end still has queued when the run ends is never sent.
   const double end_ps = std::min<double>(awaited_ps, to_ps(experiment.stop));
   std::array<double, 2> unsent{};
@@ -126,7 +148,7 @@ Workload estimate_workload(const Experiment& experiment) {
     unsent[way % 2] += std::max(0.0, queues.free_ps[way] - end_ps) * queues.rate;
   workload.flow_bytes -= std::ranges::max(unsent);
   workload.length = Duration{static_cast<int64_t>(std::min(end_ps, last_ps))};
-  if (traffic.has_waits() && all_done < experiment.stop) workload.least_length = all_done - kTimeZero;
+  if (has_jobs && all_done < experiment.stop) workload.least_length = all_done - kTimeZero;
   return workload;
 }
 

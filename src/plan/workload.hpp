@@ -9,8 +9,8 @@ struct Workload {
   Duration length{};      // of virtual time, to the run's likely end
   double flow_bytes = 0;  // zero without traffic: the cost then follows the length alone
 
-  // The length on an empty network, if flows wait for others and would all be done before the stop.
-  // Congestion adds to it by an amount that only the run can tell.
+  // The length on an empty network, if there are jobs or flows that wait, and all would be done before the
+  // stop. Congestion adds to it by an amount that only the run can tell.
   std::optional<Duration> least_length;
 };
 

@@ -5,7 +5,8 @@ import time
 import pytest
 import yaml
 
-from harness import slowlight
+from harness import fat_tree, slowlight
+from reports.test_job_figures import TRACE
 
 SLOW = {"stop": "100s", "programs": [{"run": ["transport", "{index}", "{flows}"]}],
         "topology": {"fat_tree": {"pods": 2, "racks_per_pod": 2, "hosts_per_rack": 4},
@@ -34,3 +35,30 @@ def test_the_length_of_a_job_is_given_as_a_least_time_and_is_one(lab):
     slowlight("run", file, "--threads", 1, "-o", output := lab.inputs.parent / "whole")
     measured = json.loads((output / "summary.json").read_text())["virtual_ns"]
     assert 0.8 * measured < plan["least_virtual_ns"] <= measured
+
+
+@pytest.mark.parametrize("job", [
+    {"tree_all_reduce": {"size": "2MB"}}, {"all_to_all": {"size": "500kB"}},
+    {"all_to_all": {"size": "500kB", "iterations": 3}}, {"file": "step.goal"}], ids=str)
+def test_a_jobs_least_length_is_its_ideal(lab, job):
+    (lab.inputs / "step.goal").write_text(TRACE % 5_000_000)
+    file = lab.inputs / "e.yaml"
+    file.write_text(yaml.safe_dump({"programs": SLOW["programs"], "topology": fat_tree(1, 2, 4),
+                                    "traffic": job}))
+    plan = json.loads(slowlight("plan", file, "--threads", 1, "--json").stdout)
+    slowlight("run", file, "--threads", 1, "-o", output := lab.inputs.parent / "whole")
+    played, = json.loads((output / "summary.json").read_text())["jobs"]
+    assert plan["least_virtual_ns"] == played["start_ns"] + played["ideal_ns"]
+    assert plan["virtual_ns"] >= plan["least_virtual_ns"]
+
+
+def test_a_trickle_after_a_short_load_is_not_taken_for_the_load(lab):
+    """The sample plays all of the load, so on any machine it bounds the prediction."""
+    heartbeat = {"hosts": 0, "run": ["bash", "-c", "while :; do echo >/dev/udp/h1/9; sleep 0.0001; done"]}
+    (lab.inputs / "e.yaml").write_text(yaml.safe_dump({
+        "stop": "2ms", "topology": fat_tree(1, 4, 16), "programs": [*SLOW["programs"], heartbeat],
+        "traffic": {"sizes": "100kB", "load": 0.6, "duration": "200us"},
+        "faults": [{"host": 3, "crash": True, "at": "150us"}]}))
+    began = time.monotonic()
+    answer = slowlight("plan", lab.inputs / "e.yaml", "--threads", 1, "--epoch", "10ms", "--json").stdout
+    assert 0 < json.loads(answer)["predictions"][0]["wall_s"] < 30 * (time.monotonic() - began)
