@@ -48,6 +48,9 @@ rdma::Parameters read_code_parameters(const Setting& section) {
 void check_parameter_kinds(const Setting& section, const rdma::AskedParameters& asked) {
   for (const Setting& parameter : section.entries()) {
     if (parameter) check_parameter_kind(parameter, asked.at(parameter.key()).kind);
+    if (parameter.was_never_given() && !asked.contains(parameter.key()))
+      parameter.fail(
+          "is removed, but was never given, and the code has no such parameter.\nCheck its spelling.");
   }
 }
 

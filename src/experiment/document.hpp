@@ -28,6 +28,8 @@ struct Document {
   bool is_read = false;     // see Setting::refuse_unread
   bool is_default = false;  // a reader put it here, and not the user
 
+  bool had_value = false;  // before a change replaced or removed it
+
   InputFiles* files = nullptr;  // through which the files that it names are read; none: directly
 
   // The entry with this key, added as absent if there is none.

@@ -20,6 +20,7 @@ using Kind = Document::Kind;
 
 void replace(Document& target, Document value) {
   value.key = target.key;
+  value.had_value = target.had_value || target.kind != Kind::kAbsent;
   target = std::move(value);
 }
 

@@ -18,7 +18,7 @@ std::optional<Rate> rate_of(const Setting& entry) { return parse_rate(entry.key(
 void check_by_rate(const Setting& layer, const std::vector<Rate>& rates) {
   if (!layer["by_rate"]) return;
   for (const Setting& entry : layer["by_rate"].entries()) {
-    if (std::ranges::count(rates, rate_of(entry)) == 0) {
+    if (!rate_of(entry) || (entry && std::ranges::count(rates, rate_of(entry)) == 0)) {
       entry.fail("is the rate of none of these ports.\nOne that they have is {}.",
                  format_rate(rates.front()));
     }

@@ -172,13 +172,10 @@ Path PackedFiles::write(const Path& root) {
                                                            : place.parent_path());
     if (file.pin.kind == EntryKind::kLink || file.pin.kind == EntryKind::kFolder) continue;
     const Bytes bytes = bytes_of(file);
-    if (file.known == Known::kAll) close_like(file.copy, root);
+    if (file.known >= Known::kText) close_like(file.copy, root);
     replace_file(place, bytes);
     if (file.known < Known::kText) resize_file(place, file.pin.size);
-    const mode_t usual = file.pin.kind == EntryKind::kProgram ? 0755 : 0644;
-    const mode_t mode =
-        file.known == Known::kText ? mode_for_copy(canonical(file.copy), place.parent_path()) : usual;
-    permissions(place, static_cast<fs::perms>(mode));
+    permissions(place, static_cast<fs::perms>(file.pin.kind == EntryKind::kProgram ? 0755 : 0644));
   }
   for (const auto& [path, file] : files_) {
     const Path place = place_of(path);

@@ -118,6 +118,15 @@ TEST_F(ChangedFile, removing_an_unknown_key_is_refused_wherever_it_is_written) {
   EXPECT_THAT(load(idle, {"variant=v"}).resolved_yaml, Not(Says("trim")));
 }
 
+TEST_F(ChangedFile, a_parameter_or_a_rate_may_be_removed_unless_that_can_only_be_a_slip) {
+  EXPECT_THAT(refusal_with({"host.rdma={}", "host.rdma.parameters.gian=null"}), Says("gian", "never given"));
+  EXPECT_EQ(refusal_with({"host.rdma={}", "host.rdma.parameters.gain=null"}), "accepted");
+  EXPECT_EQ(refusal_with({"host.rdma.parameters.own=1", "host.rdma.parameters.own=null"}), "accepted");
+  const std::string rates = "switch.by_rate={100Gbps: {port_buffer: 1MB}}";
+  EXPECT_EQ(refusal_with({rates, "switch.by_rate.400Gbps=null"}), "accepted");
+  EXPECT_THAT(refusal_with({rates, "switch.by_rate.100Gpbs=null"}), Says("100Gpbs"));
+}
+
 TEST_F(ChangedFile, a_key_is_changed_in_any_of_its_spellings) {
   const std::string file = small_with(R"(
 host:

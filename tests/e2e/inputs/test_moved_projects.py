@@ -110,6 +110,10 @@ def test_a_moved_project(open_lab, move, seed):
         return subprocess.run(search, capture_output=True, text=True, **as_user(NOBODY)).stdout
     (open_lab.path / "sample").write_text("anyone may read this")
     assert readable("anyone may read this") and not readable(SECRET[1:])
+    for folder in open_lab.path.iterdir():  # as their owner may, to share them
+        if (folder / "committed").exists():
+            folder.chmod(0o755)
+    assert not readable(SECRET[1:])
 
 
 @pytest.mark.parametrize("name", ["#rates#", "server.sock"])
