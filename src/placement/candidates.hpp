@@ -18,6 +18,10 @@ std::vector<Owners> divide_fat_tree(const Layout& layout, std::span<const double
                                     std::span<const double> loads);
 std::vector<Owners> divide_graph(const Layout& layout, std::span<const double> capacities,
                                  std::span<const double> loads);
+// For any graph, where the shares must be exact: deals the hosts in order, and cuts whatever links that
+// takes.
+Owners divide_by_hosts(const Layout& layout, std::span<const double> capacities,
+                       std::span<const double> loads);
 // Keeps each rack and each plane of a fat tree whole. A partition's racks are neighbours, unless they are
 // `dealt`: from pods that lie far apart.
 Owners divide_by_planes(const Layout& layout, std::span<const double> capacities,

@@ -94,6 +94,20 @@ Owners divide(const Layout& layout, const Groups& groups, std::span<const double
 
 }  // namespace
 
+// A switch goes with one of its hosts, if it has any.
+Owners divide_by_hosts(const Layout& layout, std::span<const double> capacities,
+                       std::span<const double> loads) {
+  const Topology& topology = layout.topology();
+  std::vector<PartitionId> of_node = deal(loads.first(topology.hosts()), capacities);
+  while (of_node.size() < topology.nodes().size()) of_node.emplace_back(of_node.size() % capacities.size());
+  for (const Link& link : topology.links()) {
+    if (link.from < topology.hosts() && link.to >= topology.hosts()) of_node[link.to] = of_node[link.from];
+  }
+  Owners owners;
+  for (const Element& element : layout.elements()) owners.push_back(of_node[element.node]);
+  return owners;
+}
+
 // METIS knows nothing of latency, so each candidate forbids it to cut the links below some threshold.
 std::vector<Owners> divide_graph(const Layout& layout, std::span<const double> capacities,
                                  std::span<const double> loads) {

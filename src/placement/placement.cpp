@@ -1,12 +1,12 @@
 #include "placement/placement.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <numeric>
 
 #include "base/check.hpp"
 #include "placement/candidates.hpp"
-#include "traffic/generator.hpp"
 
 namespace slowlight::placement {
 namespace {
@@ -31,10 +31,6 @@ constexpr double kDealtImbalanceMax =
     1.3;  // over that of whole pods; more if there are too few planes to share
 
 constexpr double kAbleShareMin = 0.4;  // of a pod
-
-// In units of a busy host.
-constexpr double kIdleHostLoad = 0.01;
-constexpr double kPortLoad = 0.03;
 
 Duration causal_bound(const Topology& topology, Duration lookahead) {
   return std::min(settle_time(topology), std::max(kCausalBoundMin, kCausalWindows * lookahead));
@@ -168,17 +164,30 @@ std::vector<Placement> shed_alike(const Layout& layout, const Placement& placeme
   return candidates;
 }
 
-// The bytes that each host sends and receives, or nothing if the traffic treats all hosts alike.
-std::vector<double> bytes_by_host(const TrafficSettings& traffic) {
-  const bool fixed_hot_spots = traffic.background && traffic.background->zipf &&
-                               traffic.background->zipf->move_every == Duration::zero();
-  if (!fixed_hot_spots && (traffic.background || traffic.request_reply)) return {};
-  std::vector<double> bytes(traffic.hosts);
-  for_each_flow(traffic, [&](const Flow& flow) {
-    bytes[host_of(flow.src)] += flow.bytes;
-    bytes[host_of(flow.dst)] += flow.bytes;
-  });
-  return bytes;
+// The coarsest first.
+std::vector<Placement> ways_to_cut(const Layout& layout, std::span<const double> capacities,
+                                   std::span<const double> loads, SyncMode sync, Duration round_cost,
+                                   const std::optional<Placement>& by_planes) {
+  const auto partitions = static_cast<uint32_t>(capacities.size());
+  std::vector<Placement> candidates;
+  if (sync == SyncMode::kCausal && layout.pods() > 1 && partitions < 2 * layout.pods()) {
+    const auto divide = partitions <= layout.pods() ? divide_by_pods : whole_pods_on_fewer;
+    candidates.push_back(judge(layout, partitions, divide(layout, capacities, loads), sync));
+    if (partitions <= layout.pods() && round_cost > Duration::zero())
+      candidates.push_back(
+          judge(layout, partitions, whole_pods_on_the_able(layout, capacities, loads), sync));
+  }
+  if (by_planes) candidates.push_back(*by_planes);
+  for (Owners& owners :
+       (layout.topology().fat_tree() ? divide_fat_tree : divide_graph)(layout, capacities, loads))
+    candidates.push_back(judge(layout, partitions, std::move(owners), sync));
+  return candidates;
+}
+
+std::optional<Placement> cut_by_planes(const Layout& layout, std::span<const double> capacities,
+                                       std::span<const double> loads, SyncMode sync, bool is_moving) {
+  if (sync != SyncMode::kCausal || !layout.can_be_cut_by_planes()) return std::nullopt;
+  return judge(layout, capacities.size(), divide_by_planes(layout, capacities, loads, is_moving), sync);
 }
 
 }  // namespace
@@ -243,21 +252,8 @@ Placement place(const Layout& layout, std::span<const double> capacities, std::s
   if (partitions == 1)
     return {.owners = Owners(loads.size()), .sync = sync, .stride = settle_time(layout.topology())};
 
-  std::vector<Placement> candidates;
-  std::optional<Placement> by_planes;
-  if (sync == SyncMode::kCausal && layout.can_be_cut_by_planes())
-    by_planes = judge(layout, partitions, divide_by_planes(layout, capacities, loads, is_moving), sync);
-  if (sync == SyncMode::kCausal && layout.pods() > 1 && partitions < 2 * layout.pods()) {
-    const auto divide = partitions <= layout.pods() ? divide_by_pods : whole_pods_on_fewer;
-    candidates.push_back(judge(layout, partitions, divide(layout, capacities, loads), sync));
-    if (partitions <= layout.pods() && round_cost > Duration::zero())
-      candidates.push_back(
-          judge(layout, partitions, whole_pods_on_the_able(layout, capacities, loads), sync));
-  }
-  if (by_planes) candidates.push_back(*by_planes);
-  for (Owners& owners :
-       (layout.topology().fat_tree() ? divide_fat_tree : divide_graph)(layout, capacities, loads))
-    candidates.push_back(judge(layout, partitions, std::move(owners), sync));
+  const auto by_planes = cut_by_planes(layout, capacities, loads, sync, is_moving);
+  const auto candidates = ways_to_cut(layout, capacities, loads, sync, round_cost, by_planes);
   const Placement& best = best_of(candidates, capacities, loads, round_cost);
   if (!is_moving || !by_planes || best.stride <= by_planes->stride) return best;
   const bool is_worth_dealing =
@@ -265,6 +261,32 @@ Placement place(const Layout& layout, std::span<const double> capacities, std::s
       best.stride <= 2 * by_planes->stride &&
       by_planes->imbalance(capacities, loads) <= kDealtImbalanceMax * best.imbalance(capacities, loads);
   return is_worth_dealing ? *by_planes : best;
+}
+
+std::optional<Placement> place_if(const Layout& layout, std::span<const double> capacities,
+                                  std::span<const double> loads, SyncMode sync, Aim aim,
+                                  const std::function<bool(const Placement&)>& suit) {
+  std::vector<Placement> candidates;
+  if (capacities.size() == 1) {
+    candidates = {place(layout, capacities, loads, sync)};
+  } else {
+    candidates = ways_to_cut(layout, capacities, loads, sync, {},
+                             cut_by_planes(layout, capacities, loads, sync, false));
+    if (!layout.topology().fat_tree())
+      candidates.push_back(
+          judge(layout, capacities.size(), divide_by_hosts(layout, capacities, loads), sync));
+  }
+  std::erase_if(candidates, std::not_fn(suit));
+  if (candidates.empty()) return std::nullopt;
+  if (aim == Aim::kEvenness) {
+    constexpr double kRounding = 1 + 1e-9;
+    double least = INFINITY;
+    for (const Placement& each : candidates) least = std::min(least, each.imbalance(capacities, loads));
+    std::erase_if(candidates, [&](const Placement& each) {
+      return each.imbalance(capacities, loads) > kRounding * least;
+    });
+  }
+  return best_of(candidates, capacities, loads);
 }
 
 Placement relieve(const Layout& layout, const Placement& placement, std::span<const double> capacities,
@@ -316,35 +338,6 @@ std::optional<Placement> deal_afresh(const Layout& layout, const Placement& plac
 
 uint32_t grid_row(const Topology& topology, uint32_t partitions) {
   return topology.fat_tree() ? partitions / topology.fat_tree()->pods : 0;
-}
-
-std::vector<double> expected_loads(const Experiment& experiment, const Layout& layout) {
-  const uint32_t hosts = layout.topology().hosts();
-  std::vector<double> loads(layout.elements().size(), kIdleHostLoad);
-  // However much is offered, a link's rate keeps a host from working many times harder than a busy one.
-  constexpr double kHostLoadMax = 2;
-  const std::vector<double> bytes =
-      experiment.traffic ? bytes_by_host(*experiment.traffic) : std::vector<double>();
-  const double active = std::ranges::count_if(bytes, [](double sum) { return sum > 0; });
-  const double total = std::reduce(bytes.begin(), bytes.end());
-  for (const ProgramSettings& program : experiment.programs) {
-    for (const HostId host : program.hosts) {
-      loads[host] = kIdleHostLoad + (total > 0 ? std::min(kHostLoadMax, bytes[host] * active / total) : 1);
-    }
-  }
-  const double mean = std::reduce(loads.begin(), loads.begin() + hosts) / hosts;
-  for (ElementId id{hosts}; id < loads.size(); ++id)
-    loads[id] = mean * kPortLoad * layout.element(id).port_count;
-  return loads;
-}
-
-bool has_moving_load(const Experiment& experiment) {
-  const auto passes_on = [](const CollectivePhase& phase) {
-    return phase.first_sender != phase.first_receiver;
-  };
-  return experiment.traffic && std::ranges::any_of(experiment.traffic->collectives, [&](const auto& job) {
-           return std::ranges::any_of(job.phases, passes_on);
-         });
 }
 
 Duration settle_time(const Topology& topology) {

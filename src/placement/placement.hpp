@@ -5,6 +5,7 @@
 // against a wide window.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -59,6 +60,13 @@ struct Placement {
 // `round_cost`, if known, is the virtual time that the partitions could compute while one round takes place.
 Placement place(const Layout& layout, std::span<const double> capacities, std::span<const double> loads,
                 SyncMode sync = SyncMode::kStrict, bool is_moving = false, Duration round_cost = {});
+
+enum class Aim : uint8_t { kSpeed, kEvenness };
+
+// The same among the placements that `suit`, if any does. The most even may part hosts from their switch.
+std::optional<Placement> place_if(const Layout& layout, std::span<const double> capacities,
+                                  std::span<const double> loads, SyncMode sync, Aim aim,
+                                  const std::function<bool(const Placement&)>& suit);
 
 // Evens out a placement under measured `loads`, with the same window and cut. What an element will cost on
 // another machine is a guess, so it moves as few as it can.

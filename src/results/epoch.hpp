@@ -67,6 +67,7 @@ struct EpochCosts {
   uint64_t bytes_received = 0;
   uint64_t packets = 0;          // that its hosts sent and received
   uint64_t memory_bytes = 0;     // of the worker and its hosts, at the end
+  uint64_t forks = 0;            // the processes that its hosts had then added
   std::string shape;             // of the exchange, the fastest so far; empty with one partition
   bool parks_bodies = false;     // chosen at start-up
   std::vector<float> element_s;  // compute for each of its elements, in their order
@@ -90,7 +91,7 @@ struct EpochCosts {
   void serialize(auto& archive) {
     archive(wall_s, compute_s, critical_s, exchange_s, pacing_s, checkpoint_s, latency_s, longest_s, on_pace);
     archive(windows, frames_sent, bytes_sent, bytes_received, packets, memory_bytes, shape, element_s, busy);
-    archive(is_raised, parks_bodies, move_s, awaited_s, sending_s, laps);
+    archive(is_raised, parks_bodies, move_s, awaited_s, sending_s, laps, forks);
   }
 };
 

@@ -9,7 +9,7 @@
 #include "base/side_by_side.hpp"
 #include "supervisor/checkpoint.hpp"
 #include "supervisor/host_runner.hpp"
-#include "supervisor/process/machine.hpp"
+#include "supervisor/machine_needs.hpp"
 #include "supervisor/rdma_runner.hpp"
 #include "supervisor/recorder.hpp"
 #include "supervisor/watchdog.hpp"
@@ -208,6 +208,15 @@ class ProcessPool final : public HostPool {
     return bytes - std::min(bytes, exact_.rough);
   }
 
+  uint64_t forks() const override {
+    uint64_t count = 0;
+    for (size_t i = 0; i < context_.packs_used; ++i) {
+      if (const Host* host = context_.packs[i].first)
+        count += std::max<size_t>(host->processes().size(), 1) - 1;
+    }
+    return count;
+  }
+
  private:
   void run_batch(unsigned thread, std::span<Activation> batch) {
     context_.rdma ? rdma_runners_[thread].run(batch, hosts_, runners_[thread]) : runners_[thread].run(batch);
@@ -337,21 +346,7 @@ std::unique_ptr<HostPool> start_hosts(const Experiment& experiment, const Topolo
   CHECK(options.threads > 0);
   const std::vector<std::vector<size_t>> packs =
       plan_packs(experiment, topology, options.hosts, options.threads);
-  MachineNeeds needs{.hosts = options.hosts.size(),
-                     .packs = packs.size(),
-                     .processes = packs.size(),
-                     .threads = options.threads,
-                     .peers = options.peers};
-  for (const std::vector<size_t>& pack : packs)
-    needs.pack_hosts_max = std::max(needs.pack_hosts_max, pack.size());
-  for (HostId host : options.hosts) {
-    const auto runs_here = [&](const ProgramSettings& entry) {
-      return std::ranges::binary_search(entry.hosts, host);
-    };
-    if (const auto programs = std::ranges::count_if(experiment.programs, runs_here); programs > 1)
-      needs.processes += programs;
-  }
-  check_machine(needs);
+  check_machine(needs_of(experiment, topology, options.hosts, options.threads, options.peers));
   check_can_execute_from(files.blobs().folder());
   files.store_lists_up_to(may_use("list_files") ? stored_list_bytes_max(topology.hosts()) : 0);
   return std::make_unique<ProcessPool>(experiment, topology, traffic, files, options, packs);

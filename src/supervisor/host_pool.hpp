@@ -158,6 +158,9 @@ class HostPool {
 
   // An estimate from a few hosts, with their page tables and their share of common pages.
   virtual uint64_t memory_bytes() const { return 0; }
+
+  // The living processes, but for the first of each pack.
+  virtual uint64_t forks() const { return 0; }
 };
 
 // Makes the hosts' processes; their programs are loaded when they first run. `traffic` is null if the

@@ -45,6 +45,7 @@ void CostMeter::end_epoch(const Segment& segment, EpochCosts& costs) {
     if (link.to < plan_.topology.hosts()) costs.packets += audit.received.packets;
   }
   costs.memory_bytes = resident_bytes() + hosts_.memory_bytes();
+  costs.forks = hosts_.forks();
   const auto work_ns = engine_.work_ns();
   for (size_t i = 0; i < plan_.elements.size(); ++i) {
     const uint64_t total_ns = work_ns[plan_.elements[i]];

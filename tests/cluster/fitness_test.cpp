@@ -1,11 +1,7 @@
 // Which workers a run waits for, leaves out and tries again, against scripted workers.
 #include <gmock/gmock.h>
 
-#include "all_services.hpp"
-#include "cluster/protocol/coordinator.hpp"
-#include "cluster/store/ledger.hpp"
-#include "results/segment.hpp"
-#include "simulated_disk.hpp"
+#include "cluster/scripted_workers.hpp"
 
 namespace slowlight::fitness_test {
 namespace {
@@ -14,120 +10,7 @@ using namespace message;
 using Phase = Coordinator::Phase;
 using testing::ElementsAre;
 
-// Its workers do as they are told, in every tenth of a second. Each is known by the number of its machine.
-class Fitness : public testing::Test, WorkerNetwork, Executor, NoServices {
- protected:
-  void start(Coordinator::Settings settings, uint32_t machines) {
-    for (uint32_t machine = 0; machine < machines; ++machine) join(machine);
-    settings.policy.checkpoint_interval = 1h;
-    settings.own_depot = CheckpointCopier::Own{&ledger_, "head", false};
-    store_run(ledger_, RunRecord{});
-    coordinator_.emplace(settings, History{}, ledger_, pool_, static_cast<Executor&>(*this), services());
-    pass(1s);
-    ASSERT_FALSE(coordinator_->history().epochs.empty());
-  }
-
-  void join(uint32_t machine) {
-    machines_.push_back(machine);
-    pool_.on_message(ids_[machine] = machines_.size() - 1,
-                     {.body = Hello{{.address = std::to_string(machine),
-                                     .threads = 1,
-                                     .memory_bytes = machine == 0 ? 100U : 1000U,
-                                     .disk = machine}}});
-  }
-  void lose(uint32_t machine) { pool_.on_closed(ids_.at(machine), "killed"); }
-  void say(uint32_t machine, auto body) {
-    pool_.on_message(ids_.at(machine), {coordinator_->incarnation(), body});
-  }
-
-  std::set<uint32_t> at_work() const {
-    std::set<uint32_t> machines;
-    for (const WorkerId id : coordinator_->workers().assigned()) machines.insert(machines_[id]);
-    return coordinator_->phase() == Phase::kRunning ? machines : std::set<uint32_t>{};
-  }
-
-  void pass(WallDuration time) {
-    for (; time > 0s; time -= 100ms) {
-      coordinator_->tick(100ms);
-      for (const auto& [id, message] : std::exchange(sent_, {})) obey(id, message);
-      for (const auto& job : std::exchange(jobs_, {})) job();
-    }
-  }
-
-  std::map<uint32_t, Trouble> troubles_;  // at the start of any work
-  uint64_t held_bytes_ = 0;               // by all hosts
-  size_t fewest_ = 1;                     // that can bear the run
-  std::set<uint32_t> hung_;               // their disks
-  std::set<uint32_t> uncopied_;           // they reach no holder
-  std::map<uint32_t, bool> dismissed_;
-  std::vector<bool> checks_;
-  SimulatedDisk ledger_;
-  WorkerPool pool_{*this, 10s};
-  std::optional<Coordinator> coordinator_;
-
- private:
-  void obey(WorkerId id, const Message& message) {
-    const uint32_t machine = machines_[id];
-    const auto reply = [&](auto body) { pool_.on_message(id, {message.incarnation, body}); };
-    const auto& body = message.body;
-    if (const auto* dismiss = std::get_if<Dismiss>(&body)) dismissed_[machine] = dismiss->success;
-    if (hung_.contains(machine)) return reply(Heartbeat{.disk_stalled = 2s});
-    if (std::holds_alternative<RollCall>(body)) reply(Idle{held_[machine]});
-    if (std::holds_alternative<Assign>(body)) {
-      if (troubles_.contains(machine)) return reply(troubles_.at(machine));
-      if (coordinator_->workers().assigned().size() < fewest_) return reply(Trouble{Trouble::Kind::kUnfit});
-      reply(Ready{});
-    }
-    if (const auto* keep = std::get_if<Keep>(&body)) reply(Kept{keep->manifest.epoch});
-    if (const auto* list = std::get_if<ListHoldings>(&body)) {
-      checks_.push_back(list->checks);
-      reply(Holdings{});
-    }
-    if (std::holds_alternative<Hold>(body)) reply(Held{});
-    if (const auto* copy = std::get_if<CopyPart>(&body)) {
-      held_[machine][copy->checkpoint].push_back(copy->part);
-      reply(PartStored{copy->checkpoint, copy->part});
-    }
-    if (const auto* copy = std::get_if<Deposit>(&body)) {
-      if (uncopied_.contains(machine)) return reply(Deposited{copy->checkpoint, copy->part, "cannot reach"});
-      held_[machine][copy->checkpoint].push_back(copy->part);
-      reply(Deposited{copy->checkpoint, copy->part});
-    }
-    const auto* run = std::get_if<RunEpoch>(&body);
-    if (!run || !pool_.has(id) || message.incarnation != coordinator_->incarnation()) return;
-    const PartitionId part = coordinator_->workers().members().at(id).partition.value();
-    const VirtualTime start = kTimeZero + run->epoch * 1ms;
-    reply(Finished{
-        .epoch = run->epoch,
-        .end = start + 1ms,
-        .costs = {.wall_s = 60, .memory_bytes = held_bytes_ / coordinator_->workers().assigned().size()}});
-    reply(SegmentStored{run->epoch, pack_segment({.start = start, .end = start + 1ms})});
-    if (!run->order.checkpoint) return;
-    held_[machine][{run->epoch + 1, message.incarnation}].push_back(part);
-    reply(PartStored{{run->epoch + 1, message.incarnation}, part});
-  }
-
-  void send(WorkerId worker, const Message& message) override { sent_.emplace_back(worker, message); }
-  void close(WorkerId) override {}
-  WallDuration now() const override { return {}; }
-  void run(JobQueue, std::function<void()> work, std::function<void(const JobResult&)> done) override {
-    jobs_.emplace_back([work = std::move(work), done = std::move(done)] {
-      work();
-      done({});
-    });
-  }
-  Division divide(std::span<const MachineInfo> machines) override {
-    placement::Placement placement{.partitions = static_cast<uint32_t>(machines.size())};
-    placement.owners = {0, PartitionId{placement.partitions - 1}};
-    return {placement};
-  }
-
-  std::vector<uint32_t> machines_;  // by WorkerId
-  std::map<uint32_t, WorkerId> ids_;
-  std::map<uint32_t, Inventory> held_;
-  std::vector<std::pair<WorkerId, Message>> sent_;
-  std::vector<std::function<void()>> jobs_;
-};
+class Fitness : public testing::Test, protected ScriptedWorkers {};
 
 TEST_F(Fitness, a_worker_that_keeps_coming_and_going_does_not_prolong_the_roll_call) {
   start({.workers = 3}, 3);

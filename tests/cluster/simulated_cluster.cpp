@@ -197,7 +197,7 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
     cluster_.report_.reliefs += text.ends_with("takes its place");
     cluster_.report_.resizes += text.starts_with("going on with");
     cluster_.report_.passed_over += text.ends_with("so the run goes on without it");
-    cluster_.report_.retreats += text.find("could not hold the run") != text.npos;
+    cluster_.report_.retreats += text.find("may have been too large") != text.npos;
     cluster_.report_.comparisons += text.find("the two agree") != text.npos;
     cluster_.report_.failed_audits += text.starts_with("the audit failed");
     if (text.ends_with("second copy again")) is_refilled_ = true;

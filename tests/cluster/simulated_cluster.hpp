@@ -39,7 +39,7 @@ struct SimulationReport {
   uint32_t shifts = 0;
   uint32_t returns = 0;         // to the team, by a shift
   uint32_t reliefs = 0;         // of a slow worker by a spare
-  uint32_t retreats = 0;        // from a size that failed
+  uint32_t retreats = 0;        // from shares that may have been too large
   uint32_t waits_for_room = 0;  // of workers, that the coordinator has allowed
   uint32_t imports = 0;
   uint32_t halts = 0;  // for a latecomer that had more

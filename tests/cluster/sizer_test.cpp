@@ -26,7 +26,7 @@ struct Laws {
   double move_s = 1.5;
   double noise = 0;
   double least_dilation = 0;
-  uint32_t fails_below = 0;
+  uint32_t fewest = 0;                                            // that can hold it
   std::function<double(double)> load = [](double) { return 1; };  // by the share of the run that is done
   std::function<double(double)> growth = [](double) { return 1; };
 
@@ -71,11 +71,11 @@ Played play(const Laws& laws, uint32_t count, double virtual_s, bool chooses = t
     done_s += length_s;
     const auto choice = sizer.observe(
         from_seconds(length_s), costs,
-        {machines, from_seconds(virtual_s - done_s), laws.move_s, std::bind_front(&Laws::stride, &laws)});
+        {machines, from_seconds(virtual_s - done_s), laws.move_s, std::bind_front(&Laws::stride, &laws),
+         [](uint32_t) { return false; }, [&](uint32_t some) { return some >= laws.fewest; }});
     if (!choice || !chooses) continue;
     played.sizes.push_back(choice->size);
     played.wall_s += laws.move_s;
-    if (choice->size < laws.fails_below) played.sizes.push_back(sizer.retreat().value());
     sizer.restart();
     budget_s = 0.125;
   }
@@ -190,10 +190,10 @@ TEST(Sizer, it_keeps_the_machines_that_the_memory_needs) {
   EXPECT_GT(grown.sizes.back(), 1);
 }
 
-TEST(Sizer, it_goes_back_from_a_size_that_fails_and_stays_above_it) {
-  const Played played = play({.alone = 20, .exchange_exponent = 1, .fails_below = 3}, 16, 1);
+TEST(Sizer, it_goes_no_lower_than_the_fewest_that_can_hold_the_run) {
+  const Played played = play({.alone = 20, .exchange_exponent = 1, .fewest = 3}, 16, 1);
   EXPECT_EQ(played.sizes.back(), 3);
-  EXPECT_EQ(std::ranges::count(played.sizes, 1), 1);
+  EXPECT_EQ(std::ranges::min(played.sizes), 3);
 }
 
 }  // namespace

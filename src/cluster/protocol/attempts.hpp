@@ -28,6 +28,8 @@ class Attempts {
     ++failures_;
   }
 
+  bool was_in_new_work() const { return weight_ == kWeightInNewWork; }
+
   // The last failure has shown something new, which the next attempt avoids.
   void on_lesson() { lessons_ += std::exchange(weight_, 0) > 0; }
 

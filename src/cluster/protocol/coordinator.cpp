@@ -276,6 +276,7 @@ void Coordinator::start_if_gathered() {
 
 void Coordinator::assign() {
   const std::vector<WorkerId> before = workers_.assigned();
+  moves_.make_room();
   workers_.assign(moves_.workers_wanted(), attempts_.take_suspect(),
                   mix(incarnation_.nonce, incarnation_.number));
   Division division;
@@ -345,6 +346,7 @@ void Coordinator::on_settled(bool replay, const std::optional<Checkpoint>& check
   if (!replay) {
     attempts_.on_commit();
     workers_.on_commit(epochs_.has_committed_full_length());
+    if (epochs_.has_committed_full_length()) moves_.forget_tries();
     if (recoveries_.is_under_way())
       services_.log.notify(recoveries_.on_progress(assignment_.given_out(), assignment_.restore_s()));
   }

@@ -116,6 +116,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
     return message.incarnation != incarnation_ || phase_ >= Phase::kEnding;
   }
   double wall_s() const { return spent_.wall_s + to_seconds(executor_.now() - settings_.launched); }
+  WallDuration first_rest() const { return 10 * settings_.policy.failure_timeout; }
   bool may_advance() const { return !settings_.leader || settings_.leader->may_advance(); }
   // A sweep finds its runs other workers.
   bool awaits_return() const { return settings_.borrows && workers_.misses_any(); }
@@ -153,6 +154,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
 
   // coordinator_failures.cpp: what has gone wrong, and whether to try again.
   void on_trouble(WorkerId worker, const message::Trouble& trouble);
+  bool may_have_lacked_memory(PartitionId partition) const;
   bool undo_move(WorkerId worker, const message::Trouble& trouble);
   void leave_out(WorkerId worker, const std::string& complaint);
   void review_spares();
@@ -181,7 +183,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   Gathering gathering_{{history().run.id, settings_.status_secret}, settings_.policy, pool_, workers_};
   Assignment assignment_{history(), workers_, services_.inputs, executor_, sender()};
   MovePlanner moves_{{settings_.workers, settings_.likely_left, settings_.dilation,
-                      settings_.policy.rebalance, settings_.borrows},
+                      settings_.policy.rebalance, settings_.borrows, first_rest()},
                      workers_,
                      checkpoints_,
                      services_.partitioner,

@@ -12,8 +12,6 @@ using Status = Outcome::Status;
 // After one worker says that another is out of reach: time for the rest to say which of the two it is.
 constexpr WallDuration kInquiry = 1s;
 
-constexpr int kTimeoutsOfFirstRest = 10;
-
 }  // namespace
 
 // In any other roll call the failure has been counted, or nothing has run yet.
@@ -29,7 +27,7 @@ void Coordinator::on_unanswered(WorkerId worker, const std::string& what, WallDu
 }
 
 void Coordinator::note_dropout(WorkerId worker) {
-  if (workers_.note_dropout(worker, kTimeoutsOfFirstRest * settings_.policy.failure_timeout))
+  if (workers_.note_dropout(worker, first_rest()))
     services_.log.notify(workers_.name(worker) + " keeps dropping out, so the others go first for a while");
 }
 
@@ -90,11 +88,27 @@ bool Coordinator::is_quicker_without(const std::set<WorkerId>& silent, WallDurat
   return left_s > 0;
 }
 
+// A worker that the kernel kills looks like any other that is lost. But its memory was nearly full, or the
+// same work fails again at the same place.
+bool Coordinator::may_have_lacked_memory(PartitionId partition) const {
+  if (!settings_.policy.recover) return false;
+  const bool is_untried =
+      !has_run_ || (phase_ == Phase::kSuspecting ? attempts_.was_in_new_work()
+                                                 : phase_ == Phase::kRunning && epochs_.is_in_new_work());
+  return services_.partitioner.is_tight(partition) ||
+         (is_untried && attempts_.has_failed(assignment_.division().placement, partition));
+}
+
 void Coordinator::on_lost(WorkerId worker, const std::string& cause, WallDuration silence) {
   const std::string what = fmt::format("lost {}: {}", workers_.name(worker), cause);
   const std::optional<PartitionId> assigned = workers_.members().at(worker).partition;
   const bool is_failure = phase_ == Phase::kGathering ? needs_in_move(worker) : assigned.has_value();
-  if (is_failure && phase_ < Phase::kEnding) note_dropout(worker);
+  if (is_failure && phase_ < Phase::kEnding) {
+    moves_.forget_tries();
+    if (phase_ != Phase::kGathering && may_have_lacked_memory(*assigned))
+      moves_.widen(worker, assignment_.team(), RunWorkers::Recall::kNobody);
+    note_dropout(worker);
+  }
   workers_.remove(worker);
   if (phase_ >= Phase::kEnding) return;
   if (assigned && phase_ == Phase::kGathering && recoveries_.is_under_way()) {
@@ -102,7 +116,6 @@ void Coordinator::on_lost(WorkerId worker, const std::string& cause, WallDuratio
     attempts_.charge(assignment_.division().placement, assigned);
   }
   if (!is_failure) return services_.log.notify(what);
-  if (phase_ != Phase::kGathering) moves_.retreat();
   suspect(what, true, silence, assigned);
   recover();
 }
@@ -118,11 +131,13 @@ void Coordinator::on_trouble(WorkerId worker, const message::Trouble& trouble) {
       is_cut ? prober_.on_unreachable(worker, trouble.peer)
              : is_machines && awaits_return() && workers_.assigned().size() < moves_.workers_wanted();
   if (is_cut) checkpoint_copier_.note_unreachable(trouble.peer);
-  if (is_machines && phase_ != Phase::kGathering && moves_.retreat()) {
-    services_.log.notify(what);
-    return call_roll();
-  }
   RunWorkers::Member& member = workers_.members().at(worker);
+  if (is_machines && phase_ != Phase::kGathering && settings_.policy.recover &&
+      moves_.widen(worker, assignment_.team(), RunWorkers::Recall::kAll)) {
+    suspect(what, true, 0s, member.partition);
+    attempts_.on_lesson();
+    return recover();
+  }
   if (trouble.kind == Kind::kMachine) ++member.strikes;
   if (trouble.kind == Kind::kUnfit) member.strikes = RunWorkers::kStrikesMax;
   const bool is_out = member.strikes >= RunWorkers::kStrikesMax;
@@ -181,8 +196,9 @@ void Coordinator::leave_out(WorkerId worker, const std::string& complaint) {
   member.strikes = RunWorkers::kStrikesMax;
   member.complaint = complaint;
   const uint32_t among = phase_ == Phase::kGathering ? UINT32_MAX : workers_.assigned().size();
-  if (settings_.borrows)
-    workers_.exclude(worker, among, kTimeoutsOfFirstRest * settings_.policy.failure_timeout);
+  if (!settings_.borrows) return;
+  workers_.exclude(worker, among, first_rest());
+  member.exclusion.was_short_handed = among < moves_.workers_wanted();
 }
 
 // Which of them are waited for, and which may work again. A move that has enough others has no time for a

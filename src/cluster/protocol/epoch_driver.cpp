@@ -183,6 +183,7 @@ void EpochDriver::conclude(const Spent& spent, uint32_t recoveries) {
 
   run_.checkpoints.add_work(report.timing.wall_s, report.end - reached_, all,
                             run_.workers.assigned_machines());
+  if (is_in_new_work()) run_.services.partitioner.note_use(all);
   auto shifted = run_.moves.on_epoch(report.timing, costs, !is_in_new_work(), run_.clock.now());
   is_over_ = report.ending != Ending::kNone;
   if (ends_in_checkpoint_ && !is_over_) {

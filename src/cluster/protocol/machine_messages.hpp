@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/store/state_folder.hpp"
+#include "supervisor/process/machine.hpp"
 
 namespace slowlight {
 
@@ -22,6 +23,8 @@ struct MachineInfo {
   std::string name;        // its line in the list of machines, if any
   // ADDR:PORT, for `status`, which may know neither the name in `address` nor the coordinator's machine.
   std::vector<std::string> aliases;
+
+  supervisor::MachineLimits limits;  // as it started. Only Hello carries them.
 
   // What the Gauger has found out since.
   double robbed = 0;  // the time that its threads lose, over the time that they run

@@ -222,7 +222,7 @@ struct Hello {
   MachineInfo machine;
   bool threads_are_default = false;  // so the coordinator's --threads may replace them
   uint64_t family = 0;               // which start of a worker it comes from
-  void serialize(auto& archive) { archive(machine, threads_are_default, family); }
+  void serialize(auto& archive) { archive(machine, machine.limits, threads_are_default, family); }
 };
 
 struct Idle {

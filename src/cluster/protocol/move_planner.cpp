@@ -57,18 +57,18 @@ void MovePlanner::end_rests() {
   }
 }
 
-bool MovePlanner::retreat() {
-  if (partitioner_.retreat()) {
-    log_.notify("the workers that sat out may have been needed for their memory, so all now take part");
-    return true;
-  }
-  if (!sizer_ || workers_.assigned().size() != settings_.workers) return false;
-  const auto size = sizer_->retreat();
-  if (!size) return false;
-  log_.notify(fmt::format("{} of the machines could not hold the run, so it goes back to {}",
-                          settings_.workers, *size));
-  settings_.workers = *size;
-  return true;
+// Also those that are away, which may be what it needs.
+void MovePlanner::want_all() {
+  if (sizer_) settings_.workers = std::max(settings_.workers, workers_.count_with_missing());
+}
+
+bool MovePlanner::widen(WorkerId failed, const placement::Team& team, RunWorkers::Recall recall) {
+  want_all();
+  return widener_.widen({failed, team, shift_.has_value()}, workers_max(), recall);
+}
+
+void MovePlanner::make_room() {
+  if (widener_.make_room(workers_wanted(), workers_max())) want_all();
 }
 
 Division MovePlanner::divide() {
@@ -131,9 +131,15 @@ bool MovePlanner::plan(const Epoch& epoch, Recovery recovery) {
   if (const auto advice = sizer_ || costs.size() < epoch.all.size() ? std::nullopt : advisor_.observe(costs))
     log_.notify(*advice);
   end_rests();
+  if (widener_.on_epoch(costs.front().wall_s)) {
+    log_.notify("the run goes back to a faster division at the next checkpoint");
+    want_move();
+    return false;
+  }
+  const bool rebalances = settings_.rebalances && !widener_.is_spread();
   const size_t assigned = workers_.assigned().size();
   const double move_s = checkpoints_.cost_s() + recovery.restore_s + kMoveSecondsMin;
-  if (settings_.rebalances && sizer_ && plan_size(epoch, move_s)) {
+  if (rebalances && sizer_ && plan_size(epoch, move_s)) {
     want_move();
     return true;
   }
@@ -142,7 +148,7 @@ bool MovePlanner::plan(const Epoch& epoch, Recovery recovery) {
     want_move();
     return false;
   }
-  return settings_.rebalances && plan_remedy(epoch, move_s, recovery.is_replay_short);
+  return rebalances && plan_remedy(epoch, move_s, recovery.is_replay_short);
 }
 
 // Marks the machines that are too small, and returns whether any of them has work.
@@ -189,8 +195,12 @@ bool MovePlanner::plan_size(const Epoch& epoch, double move_s) {
   const auto can_work_ahead_on = [&](uint32_t size) {
     return partitioner_.can_work_ahead_on(std::span(machines).first(size));
   };
-  const auto choice = sizer_->observe(
-      end - start, costs, {machines, settings_.likely_left(end), move_s, stride_on, can_work_ahead_on});
+  const auto can_hold = [&](uint32_t size) {
+    return partitioner_.can_hold(std::span(machines).first(size), placement::kRoomToEnter);
+  };
+  const auto choice =
+      sizer_->observe(end - start, costs,
+                      {machines, settings_.likely_left(end), move_s, stride_on, can_work_ahead_on, can_hold});
   // No team is as small as one.
   if (!choice || (has_bench && choice->size > 1 && kFarFewer * choice->size > team.size())) return false;
   log_.notify(fmt::format("going on with {} of the {} machines: {}", choice->size,

@@ -9,6 +9,7 @@
 #include "cluster/protocol/checkpoints.hpp"
 #include "cluster/protocol/run_services.hpp"
 #include "cluster/protocol/sizer.hpp"
+#include "cluster/protocol/widener.hpp"
 #include "sync/pacing/dilation.hpp"
 
 namespace slowlight {
@@ -21,7 +22,8 @@ class MovePlanner {
     std::function<Duration(VirtualTime)> likely_left;
     std::optional<double> dilation;
     bool rebalances = true;
-    bool may_leave_idle = true;  // a slow worker, though no other takes its place
+    bool may_leave_idle = true;   // a slow worker, though no other takes its place
+    WallDuration first_spread{};  // as in Widener
   };
 
   enum class Step : uint8_t { kRunOn, kAwaitCheckpoint, kMove, kGoBack };
@@ -37,8 +39,11 @@ class MovePlanner {
   void want_workers(uint32_t workers) { settings_.workers = workers; }
   bool chooses_size() const { return sizer_.has_value(); }
 
-  // A machine could not bear its share. Returns whether the run now tries more of them.
-  bool retreat();
+  // That worker has failed at its work. Returns whether it gets less next time, and so is not to be blamed.
+  bool widen(WorkerId failed, const placement::Team& team, RunWorkers::Recall recall);
+  void forget_tries() { widener_.forget_tries(); }
+  // Before the workers are assigned.
+  void make_room();
 
   // ---- At an incarnation's start.
 
@@ -102,6 +107,8 @@ class MovePlanner {
     WallDuration until{};
   };
 
+  uint32_t workers_max() const { return sizer_ ? UINT32_MAX : settings_.workers; }
+  void want_all();
   bool plan_for_memory(std::span<const EpochCosts> costs);
   bool plan_size(const Epoch& epoch, double move_s);
   bool plan_remedy(const Epoch& epoch, double move_s, bool may_go_back);
@@ -115,6 +122,7 @@ class MovePlanner {
   const Checkpoints& checkpoints_;
   Partitioner& partitioner_;
   RunLog& log_;
+  Widener widener_{settings_.first_spread, workers_, partitioner_, log_};
   std::optional<Sizer> sizer_;
   pacing::SizeAdvisor advisor_;
 

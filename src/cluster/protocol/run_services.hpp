@@ -32,6 +32,8 @@ struct Division {
   Duration skew_bound{};
 };
 
+enum class Spreading : uint8_t { kEvenly, kByMemory, kByProcessIds };
+
 // Which machine gets which elements. On the coordinator's thread.
 class Partitioner {
  public:
@@ -48,9 +50,25 @@ class Partitioner {
     std::vector<double> robbed;       // by partition, as in MachineInfo
   };
 
-  // A machine could not bear its share. Returns whether that may have been because others sat out, which
-  // they then do not in the next division.
-  virtual bool retreat() { return false; }
+  // ---- What the machines can hold: see bearing.hpp and widener.hpp.
+
+  // After an epoch of new work, with the costs of all, and before any shift that followed it.
+  virtual void note_use(std::span<const EpochCosts> /*costs*/) {}
+  // With `margin` times what the hosts were last seen to use.
+  virtual bool can_hold(std::span<const MachineInfo> /*machines*/, double /*margin*/) { return true; }
+  // That partition's memory was nearly full.
+  virtual bool is_tight(PartitionId /*partition*/) const { return false; }
+  // Whether that partition's worker would have less, at this place among the machines.
+  virtual bool lightens(PartitionId /*partition*/, Spreading /*way*/,
+                        std::span<const MachineInfo> /*machines*/, PartitionId /*place*/) {
+    return false;
+  }
+  // For the divisions from now on, whatever it costs.
+  virtual void spread(Spreading /*way*/) {}
+  // Returns whether the next division will gain what no shift can.
+  virtual bool end_spread() { return false; }
+
+  // ---- Speed.
 
   // After an epoch, with the costs of all: what would make the run faster.
   virtual placement::Balancer::Remedy review(VirtualTime start, VirtualTime end,

@@ -21,11 +21,6 @@ std::vector<std::optional<PartitionId>> next_different(const std::vector<Machine
   return next;
 }
 
-WallDuration lengthened(WallDuration rest, uint32_t times) {
-  constexpr uint32_t kDoublingsMax = 10;
-  return rest * (1 << std::min(2 * times, kDoublingsMax));
-}
-
 bool holds_part(const RunWorkers::Member& member, PartitionId part) {
   if (!member.inventory || member.inventory->empty()) return false;
   return std::ranges::count(member.inventory->rbegin()->second, part) > 0;
@@ -59,7 +54,7 @@ void RunWorkers::add(WorkerId id, const MachineInfo& machine) {
 }
 
 void RunWorkers::remove(WorkerId id) {
-  missing_ += members_.at(id).strikes < kStrikesMax;
+  missing_ += members_.at(id).strikes < kStrikesMax || members_.at(id).exclusion.was_short_handed;
   for (const auto& [from, to] : outages_) {
     const WorkerId other = from == id ? to : from;
     if ((from == id || to == id) && members_.at(id).partition && !members_.at(other).partition)
@@ -157,50 +152,6 @@ bool RunWorkers::change_sides() {
     }
   }
   return has_changed;
-}
-
-bool RunWorkers::note_dropout(WorkerId id, WallDuration rest) {
-  Dropouts& dropouts = dropouts_[members_.at(id).lineage];
-  dropouts.machine = machine(id);
-  if (++dropouts.count < kStrikesMax) return false;
-  dropouts.rests_until = now_ + lengthened(rest, dropouts.count - kStrikesMax);
-  return true;
-}
-
-void RunWorkers::exclude(WorkerId id, uint32_t among, WallDuration rest) {
-  Exclusion& exclusion = members_.at(id).exclusion;
-  exclusion.among = std::max(exclusion.among, among);
-  exclusion.until = now_ + lengthened(rest, exclusion.count++);
-  exclusion.is_for_cut = false;
-}
-
-std::vector<WorkerId> RunWorkers::pardon(uint32_t wanted, bool is_recovering) {
-  std::multimap<uint32_t, WorkerId> excluded;  // by `among`
-  for (const auto& [id, member] : members_) {
-    if (member.exclusion.until && !member.is_leaving) excluded.emplace(member.exclusion.among, id);
-  }
-  if (excluded.empty()) return {};
-  // The most workers that the run could have, with only those of them that have failed among fewer.
-  uint32_t size = 0, workers = usable().size();
-  // A try that ends in another undone move counts as no failure, so it could repeat for ever.
-  const bool may_be_undone =
-      !is_recovering && std::ranges::any_of(members_, [](const auto& each) { return each.second.is_proven; });
-  const bool needs_any = workers == 0 && !may_be_undone;
-  for (const auto& [among, id] : excluded) {
-    if (const uint32_t reached = std::min(++workers, wanted); reached > among) size = reached;
-  }
-  std::vector<WorkerId> pardoned;
-  for (const auto& [among, id] : excluded) {
-    Member& member = members_.at(id);
-    const bool is_last_resort = needs_any && member.exclusion.is_for_cut;
-    if (among >= size && now_ < member.exclusion.until && !is_last_resort) continue;
-    member.exclusion.among = std::max(among, size);
-    member.exclusion.until.reset();
-    member.strikes = kStrikesMax - 1;
-    member.complaint.clear();
-    pardoned.push_back(id);
-  }
-  return pardoned;
 }
 
 std::optional<WorkerId> RunWorkers::on_trial(WorkerId id, const std::string& peer) const {

@@ -13,6 +13,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -24,9 +25,10 @@ class RunWorkers {
  public:
   struct Exclusion {
     uint32_t count = 0;                 // since it last proved fit
-    uint32_t among = 0;                 // it has been tried as one of so many workers, at most
+    uint32_t among = 0;                 // it last failed as one of so many workers
     std::optional<WallDuration> until;  // while it lasts
     bool is_for_cut = false;            // which may have healed, or have been the other worker's
+    bool was_short_handed = false;      // the run, so its share may be to blame
   };
 
   using Process = std::pair<std::string, int32_t>;  // an address and a pid, which outlast a connection
@@ -62,8 +64,9 @@ class RunWorkers {
 
   void add(WorkerId id, const MachineInfo& machine);
   void remove(WorkerId id);
-  // One that was not left out has gone, and nobody has come since in its place.
+  // One that was not known to be unfit has gone, and nobody has come since in its place.
   bool misses_any() const { return missing_ > 0; }
+  uint32_t count_with_missing() const { return members_.size() + missing_; }
   std::map<WorkerId, Member>& members() { return members_; }
   const std::map<WorkerId, Member>& members() const { return members_; }
   const MachineInfo& machine(WorkerId id) const { return members_.at(id).machine; }
@@ -102,6 +105,13 @@ class RunWorkers {
   // Gives another try to those that have rested, or would now get a smaller share, and to those that met a
   // cut if nobody else is left. Returns them.
   std::vector<WorkerId> pardon(uint32_t wanted, bool is_recovering);
+
+  // Who may be brought back for a run that needs them: nobody, those that rest, or also those left out.
+  enum class Recall : uint8_t { kNobody, kResting, kAll };
+  // Those follow the ranked ones.
+  std::vector<WorkerId> live(Recall recall) const;
+  void recall(std::span<const WorkerId> ids);
+
   // Which of that worker and its peer, if any, has been given work by a move and has yet to commit some.
   std::optional<WorkerId> on_trial(WorkerId id, const std::string& peer) const;
   // A short epoch proves too little to forgive strikes: it needs less room and memory.
@@ -151,11 +161,14 @@ class RunWorkers {
     WallDuration rests_until{};
   };
 
+  static bool is_at_hand(const Member& member) {
+    return !member.is_excused && !member.is_leaving && !member.is_quiet;
+  }
   bool is_fit(WorkerId id) const {
-    const Member& member = members_.at(id);
-    return member.strikes < kStrikesMax && !member.is_excused && !member.is_leaving && !member.is_quiet;
+    return members_.at(id).strikes < kStrikesMax && is_at_hand(members_.at(id));
   }
   bool is_ruled_out(WorkerId id) const { return !is_fit(id) || (has_changed_sides_ && is_untried(id)); }
+  static void give_another_try(Member& member);
   Process lineage_of(const MachineInfo& newcomer) const;
   std::set<WorkerId> cut_off() const;
 

@@ -88,11 +88,6 @@ void Sizer::restart() {
   recent_.clear();
 }
 
-std::optional<uint32_t> Sizer::retreat() {
-  if (shrunk_from_) least_size_ = chosen_ + 1;
-  return std::exchange(shrunk_from_, std::nullopt);
-}
-
 // From that size's own sample, or else from the nearest that knows what an exchange costs.
 Sizer::Forecast Sizer::forecast(uint32_t size, const Sample& now, const Outlook& outlook) const {
   const auto distance = [size](const Sample& sample) {
@@ -124,9 +119,10 @@ std::optional<Sizer::Forecast> Sizer::fastest(const Sample& now, const Outlook& 
                                               double memory_bytes) const {
   std::optional<Forecast> best;
   const uint32_t all = outlook.machines.size();
-  for (uint32_t size = least_size_; size <= all; ++size) {
+  for (uint32_t size = 1; size <= all; ++size) {
     if (best && size != all && !std::has_single_bit(size)) continue;
     if (size < all && !hold(outlook.machines.first(size), kMemoryToEnter * memory_bytes)) continue;
+    if (size < all && size != now.size && !outlook.can_hold(size)) continue;
     const Forecast other =
         size == now.size ? Forecast{size, now.dilation() / kGainMin} : forecast(size, now, outlook);
     if (!best || other.dilation < best->dilation) best = other;
@@ -175,7 +171,6 @@ std::optional<Sizer::Choice> Sizer::observe(Duration length, std::span<const Epo
   for (const Sample& sample : recent_) sampled_s += sample.wall_s;
   const bool is_settled = sampled_s >= kSampleSeconds || recent_.size() == kEpochsKept;
   tried_[size] = now;
-  if (is_settled) shrunk_from_.reset();
 
   const bool is_steady = !rises && !pacing::has_time_to_spare(costs);
   std::optional<Choice> choice;
@@ -191,8 +186,6 @@ std::optional<Sizer::Choice> Sizer::observe(Duration length, std::span<const Epo
   }
   if (!choice) return {};
   ++moves_;
-  chosen_ = choice->size;
-  shrunk_from_ = chosen_ < size ? std::optional(size) : std::nullopt;
   return choice;
 }
 

@@ -27,6 +27,7 @@ class Sizer {
     // What an exchange gains on a size from two up. Under causal sync, whole pods make it several times more.
     std::function<double(uint32_t)> stride_on = [](uint32_t) { return 1; };
     std::function<bool(uint32_t)> can_work_ahead_on = [](uint32_t) { return false; };
+    std::function<bool(uint32_t)> can_hold = [](uint32_t) { return true; };
   };
 
   struct Choice {
@@ -46,10 +47,6 @@ class Sizer {
 
   // After each epoch of new work, which covered `length`. `costs` has an entry for each machine at work.
   std::optional<Choice> observe(Duration length, std::span<const EpochCosts> costs, const Outlook& outlook);
-
-  // A machine could not bear its share. If the run had only just shrunk: the size to go back to, and below
-  // which it then stays.
-  std::optional<uint32_t> retreat();
 
  private:
   // One epoch. Times are wall seconds for each virtual one.
@@ -78,9 +75,6 @@ class Sizer {
   bool is_warm_ = false;              // an epoch has passed since the restart
   std::deque<Sample> recent_;         // since then
   std::map<uint32_t, Sample> tried_;  // by size
-  std::optional<uint32_t> shrunk_from_;
-  uint32_t chosen_ = 0;
-  uint32_t least_size_ = 1;
   uint32_t moves_ = 0;
   double wall_s_ = 0;  // of all epochs
 };

@@ -105,29 +105,42 @@ placement::Placement Divider::place_on(const placement::Team& team) const {
       .among_all(team, machines_.size());
 }
 
-placement::Placement Divider::first_placement() {
+placement::Placement Divider::place_on_all() const {
   placement::Team all(machines_.size());
   std::iota(all.begin(), all.end(), 0);
-  placement::Placement on_all = place_on(all);
+  return place_on(all);
+}
+
+// If nothing fits, the workers will name the limit.
+placement::Placement Divider::first_placement() {
+  placement::Placement on_all = place_on_all();
+  if (spread_) return bearing_.spread(machines_, *spread_).value_or(on_all);
+  if (!bearing_.fits(on_all, machines_, 1))
+    return bearing_.fastest(machines_, known_, loads_).value_or(on_all);
   std::vector<double> trips_s;
   for (const MachineInfo& machine : machines_) {
     if (machine.round_trip < WallDuration::max()) trips_s.push_back(to_seconds(machine.round_trip));
   }
-  may_lack_room_ = false;
-  if (!picks_team_ || needs_all_ || all.size() <= 2 || trips_s.empty()) return on_all;
+  if (!picks_team_ || machines_.size() <= 2 || trips_s.empty()) return on_all;
   std::vector grains = {grain_of(on_all)};
-  if (experiment_.sync == SyncMode::kCausal && layout_.pods() > 1 && layout_.pods() < all.size())
-    grains.push_back(grain_of(place_on({all.begin(), all.begin() + layout_.pods()})));
+  if (experiment_.sync == SyncMode::kCausal && layout_.pods() > 1 && layout_.pods() < machines_.size()) {
+    placement::Team one_a_pod(layout_.pods());
+    std::iota(one_a_pod.begin(), one_a_pod.end(), 0);
+    grains.push_back(grain_of(place_on(one_a_pod)));
+  }
   const placement::Team team = placement::Selector::first_team(
       candidates(), grains, std::reduce(loads_.begin(), loads_.end()), median(trips_s));
-  may_lack_room_ = team != all;
-  return may_lack_room_ ? place_on(team) : on_all;
+  if (team.size() == machines_.size()) return on_all;
+  placement::Placement on_team = place_on(team);
+  return bearing_.fits(on_team, machines_, placement::kRoomToEnter) ? on_team : on_all;
 }
 
-bool Divider::retreat() {
-  if (!may_lack_room_ || std::exchange(needs_all_, true)) return false;
-  team_.clear();
-  return true;
+// No shift widens the window.
+bool Divider::end_spread() {
+  spread_.reset();
+  const placement::Placement fast = place_on_all();
+  is_outdated_ = fast.stride > placement_.stride && bearing_.fits(fast, machines_, placement::kRoomToEnter);
+  return is_outdated_;
 }
 
 void Divider::start_balancer() {
@@ -139,7 +152,9 @@ void Divider::start_balancer() {
 // disk.
 Division Divider::divide(std::span<const MachineInfo> machines) {
   const std::vector<double> claimed = capacities_of(machines), capacities = as_known(machines, claimed);
-  const bool stays = !team_.empty() && std::ranges::equal(capacities, known_, are_alike);
+  const bool stays = !std::exchange(is_outdated_, false) && !spread_ && !team_.empty() &&
+                     std::ranges::equal(capacities, known_, are_alike) &&
+                     bearing_.fits(placement_, machines, 1);
   machines_.assign(machines.begin(), machines.end());
   claimed_ = claimed;
   known_ = capacities;
@@ -321,54 +336,39 @@ void Divider::level(std::span<const EpochCosts> all, std::span<const EpochCosts>
 
 placement::Balancer::Remedy Divider::review(VirtualTime start, VirtualTime end,
                                             std::span<const EpochCosts> all, const Prospects& prospects) {
-  if (draws_) return drawn_remedy();
+  if (draws_) return checked(drawn_remedy());
   if (end == start) return {};
   const std::vector<EpochCosts> costs = placement::costs_of(team_, all);
   note_rounds(end - start, costs);
   const double left_s = wall_s_left(start, end, costs);
   auto remedy = balance(costs, prospects, left_s);
-  may_lack_room_ =
-      team_.size() < machines_.size() && picks_team_ && std::ranges::any_of(team_, [&](PartitionId id) {
-        return placement::kRoomToEnter * all[id].memory_bytes > machines_[id].memory_bytes;
-      });
   if (levels_) level(all, costs, prospects, left_s, remedy);
   if (!levels_ && picks_team_ && machines_.size() > 2) select(end - start, costs, prospects, left_s, remedy);
   name_idle_laggards(all[team_.front()], remedy.laggards);
+  keep_needed(remedy.laggards, all, prospects.spares);
+  return checked(std::move(remedy));
+}
 
-  if (remedy.shares && !has_room_for(*remedy.shares, all)) remedy.shares.reset();
-  double used = 0, left = 0;
-  for (PartitionId id = 0; id < all.size(); ++id) {
-    used += all[id].memory_bytes;
-    left += machines_[id].memory_bytes;
-  }
-  for (size_t at = 0; at < remedy.laggards.size(); ++at) {
-    const PartitionId slow = remedy.laggards[at].partition;
-    if (at >= prospects.spares.size()) {
-      remedy.laggards[at].needs_spare |=
-          (left -= machines_[slow].memory_bytes) < placement::kRoomToEnter * used;
-    } else if (prospects.spares[at].memory_bytes <
-               std::min(machines_[slow].memory_bytes, 2 * all[slow].memory_bytes)) {
-      remedy.laggards.resize(at);
-    }
-  }
+placement::Balancer::Remedy Divider::checked(placement::Balancer::Remedy remedy) const {
+  if (remedy.shares && !bearing_.allows_shift(placement_, *remedy.shares, machines_)) remedy.shares.reset();
   return remedy;
 }
 
-// Each host is taken to need an equal part of its worker's memory.
-bool Divider::has_room_for(const placement::Placement& shares, std::span<const EpochCosts> costs) const {
-  const auto before = std::span(placement_.owners).first(topology_.hosts());
-  std::vector<double> hosts(costs.size()), more_bytes(costs.size());
-  for (const PartitionId owner : before) ++hosts[owner];
-  for (ElementId id = 0; id < before.size(); ++id) {
-    if (shares.owners[id] != before[id])
-      more_bytes[shares.owners[id]] += costs[before[id]].memory_bytes / hosts[before[id]];
+// A laggard stays unless the others, with the spares that come instead, can hold the run.
+void Divider::keep_needed(std::vector<placement::Laggard>& laggards, std::span<const EpochCosts> costs,
+                          std::span<const MachineInfo> spares) {
+  std::vector<MachineInfo> left = machines_;
+  for (size_t at = 0; at < laggards.size(); ++at) {
+    const MachineInfo& slow = machines_[laggards[at].partition];
+    std::erase_if(left, [&](const MachineInfo& each) { return each.address == slow.address; });
+    if (at >= spares.size()) {
+      laggards[at].needs_spare |= !bearing_.can_hold(left, placement::kRoomToEnter);
+      continue;
+    }
+    left.push_back(spares[at]);
+    const uint64_t wanted_bytes = std::min(slow.memory_bytes, 2 * costs[laggards[at].partition].memory_bytes);
+    if (spares[at].memory_bytes < wanted_bytes || !bearing_.can_hold(left, 1)) laggards.resize(at);
   }
-  for (PartitionId id = 0; id < costs.size(); ++id) {
-    if (more_bytes[id] > 0 &&
-        placement::kRoomToEnter * (costs[id].memory_bytes + more_bytes[id]) > machines_[id].memory_bytes)
-      return false;
-  }
-  return true;
 }
 
 // A run that holds the factor that it was asked for has nothing to gain.

@@ -1,6 +1,7 @@
 // Divides a run's elements among machines, in proportion to their threads and their measured speed. The
 // Selector says which of them take part, and the Balancer, which knows only those, evens out their shares.
-// Among many separate machines the Leveller does both, once the run has started.
+// Among many separate machines the Leveller does both, once the run has started. The Bearing has the last
+// word.
 #pragma once
 
 #include <map>
@@ -9,6 +10,7 @@
 
 #include "base/random.hpp"
 #include "cluster/protocol/run_services.hpp"
+#include "cluster/run/bearing.hpp"
 #include "cluster/run/capacities.hpp"
 #include "experiment/experiment.hpp"
 #include "placement/leveller.hpp"
@@ -25,7 +27,21 @@ class Divider final : public Partitioner {
   placement::Balancer::Remedy review(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs,
                                      const Prospects& prospects) override;
   void on_shifted(const placement::Placement& placement) override;
-  bool retreat() override;
+
+  void note_use(std::span<const EpochCosts> costs) override { bearing_.note_use(placement_, costs); }
+  bool can_hold(std::span<const MachineInfo> machines, double margin) override {
+    return bearing_.can_hold(machines, margin);
+  }
+  bool is_tight(PartitionId partition) const override {
+    return bearing_.is_tight(placement_, partition, machines_[partition]);
+  }
+  bool lightens(PartitionId partition, Spreading way, std::span<const MachineInfo> machines,
+                PartitionId place) override {
+    const auto next = bearing_.spread(machines, way);
+    return next && bearing_.weight_of(*next, place) < bearing_.weight_of(placement_, partition);
+  }
+  void spread(Spreading way) override { spread_ = way; }
+  bool end_spread() override;
 
   // At most once, if causal sync would be much faster.
   std::optional<std::string> advise(std::span<const EpochCosts> costs) override;
@@ -47,6 +63,7 @@ class Divider final : public Partitioner {
   std::vector<placement::Selector::Candidate> candidates() const;
   placement::Selector::Grain grain_of(const placement::Placement& placement) const;
   placement::Placement place_on(const placement::Team& team) const;
+  placement::Placement place_on_all() const;
   placement::Placement first_placement();
   void start_balancer();
   std::optional<placement::Placement> regroup(const placement::Team& team) const;
@@ -60,20 +77,23 @@ class Divider final : public Partitioner {
              double left_s, placement::Balancer::Remedy& remedy);
   void name_idle_laggards(const EpochCosts& any, std::vector<placement::Laggard>& laggards);
   placement::Balancer::Remedy drawn_remedy();
-  bool has_room_for(const placement::Placement& shares, std::span<const EpochCosts> costs) const;
+  placement::Balancer::Remedy checked(placement::Balancer::Remedy remedy) const;
+  void keep_needed(std::vector<placement::Laggard>& laggards, std::span<const EpochCosts> costs,
+                   std::span<const MachineInfo> spares);
   double wall_s_left(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs) const;
 
   const Experiment& experiment_;
   Topology topology_;
   Layout layout_;
   std::vector<double> loads_;
+  Bearing bearing_{experiment_, layout_};
   placement::Balancer balancer_{layout_, loads_};
   placement::Selector selector_;
   placement::Leveller leveller_{loads_};
   const bool picks_team_;
   bool levels_ = false;
-  bool needs_all_ = false;      // at the start of each incarnation
-  bool may_lack_room_ = false;  // because some sit out
+  std::optional<Spreading> spread_;
+  bool is_outdated_ = false;  // the placement, though the machines are the same
   std::vector<MachineInfo> machines_;
   std::vector<double> claimed_, known_;  // their capacities; the Balancer knows better of the team
   std::vector<double> calm_;             // what each has shown, without what it was robbed of

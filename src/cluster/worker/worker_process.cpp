@@ -50,7 +50,8 @@ class WorkerProcess final : private Membership {
                   .boot_id = boot_id(),
                   .disk = disk_.fingerprint(identify(disk_, random_word(), id_file(disk_)), boot_id()),
                   .clock_file = clock_.path(),
-                  .name = options.name},
+                  .name = options.name,
+                  .limits = supervisor::machine_limits()},
                  options.threads == 0,
                  options.family},
                 thrifty_disk_, executor_, *this) {

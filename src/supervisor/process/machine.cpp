@@ -45,81 +45,107 @@ void check_cpu() {
   }
 }
 
-class Budget {
- public:
-  Budget(uint64_t hosts, uint64_t needed, std::string_view unit, std::string_view other_remedy = {})
-      : hosts_(hosts), needed_(needed), unit_(unit), other_remedy_(other_remedy) {}
+constexpr uint64_t kMegabyte = 1'000'000;
 
-  void check(std::optional<uint64_t> limit, uint64_t used, std::string_view name) const {
-    if (!limit) return;
-    const uint64_t left = *limit - std::min(*limit, used);
-    if (left >= needed_) return;
-    if (hosts_ == 0)
-      throw InputError("this worker needs at least {} {}, but {} leaves {}.\nRaise that.", needed_, unit_,
-                       name, left);
-    throw InputError(
-        "{} hosts on this worker need {} {}, but {} leaves {}.\nRaise that, or use more machines.{}", hosts_,
-        needed_, unit_, name, left, other_remedy_);
-  }
-
- private:
-  uint64_t hosts_;
-  uint64_t needed_;
-  std::string_view unit_;
-  std::string_view other_remedy_;
+struct Need {
+  Resource resource;
+  uint64_t amount;
+  std::string_view unit;
+  std::string_view other_remedy;
 };
 
-void check_processes(const MachineNeeds& needs) {
-  const Budget budget(needs.hosts, needs.processes + 3 * needs.threads + 4, "process ids", kShareProcesses);
-  struct sysinfo system {};
-  sysinfo(&system);
-  const uint64_t user_limit = raise_soft_limit(RLIMIT_NPROC);
-  if (geteuid() != 0) budget.check(user_limit, 0, "the hard limit on processes (ulimit -Hu)");
-  budget.check(read_number("/proc/sys/kernel/pid_max"), system.procs, "the sysctl kernel.pid_max");
-  budget.check(read_number("/proc/sys/kernel/threads-max"), system.procs, "the sysctl kernel.threads-max");
-  for (const Path& group : control_groups()) {
-    budget.check(read_number(group / "pids.max"), read_number(group / "pids.current").value_or(0),
-                 (group / "pids.max").string());
-  }
-}
-
-void check_memory(const MachineNeeds& needs) {
-  const auto megabytes = [](std::optional<uint64_t> count, uint64_t unit = 1) {
-    return count ? std::optional(*count * unit / 1'000'000) : std::nullopt;
-  };
-  const Budget budget(needs.hosts, needs.hosts * kHostBytesMin / 1'000'000, "MB of memory at the very least");
-  budget.check(megabytes(read_number("/proc/meminfo", "MemAvailable:"), 1024), 0, "this machine's memory");
-  for (const Path& group : control_groups()) {
-    for (const auto& [limit, used] :
-         {std::pair("memory.max", "anon"), {"memory.limit_in_bytes", "total_rss"}}) {
-      budget.check(megabytes(read_number(group / limit)),
-                   megabytes(read_number(group / "memory.stat", used)).value_or(0), (group / limit).string());
-    }
-  }
-  raise_soft_limit(RLIMIT_DATA);
+// A pack has a file of blocks. A thread has a doorbell, a zygote, and files for a checkpoint. Two workers
+// that dial each other at once keep both streams.
+std::array<Need, 6> amounts_of(const MachineNeeds& needs) {
   const uint64_t file_bytes = needs.pack_hosts_max * contract::block::kBytes;
   const uint64_t addresses =
       needs.hosts * (contract::block::kNearBytes + contract::protocol::BlockPlace::kFarMapped.bytes) +
       file_bytes + contract::translation::kCacheBytes;
-  Budget(needs.hosts, addresses / 1'000'000, "MB of address space")
-      .check(megabytes(raise_soft_limit(RLIMIT_AS)), 0, "the hard limit (ulimit -Hv)");
-  Budget(needs.hosts, file_bytes / 1'000'000, "MB for a sparse file in memory")
-      .check(megabytes(raise_soft_limit(RLIMIT_FSIZE)), 0, "the hard limit on file size (ulimit -Hf)");
-  Budget(needs.hosts, std::max<uint64_t>(3 * needs.packs + 1000, contract::kProcessMappingsMax), "mappings",
-         kShareProcesses)
-      .check(read_number("/proc/sys/vm/max_map_count"), 0, "the sysctl vm.max_map_count");
+  return {{{Resource::kDescriptors, needs.packs + 5 * needs.threads + 2 * needs.peers + kSpare, "descriptors",
+            kShareProcesses},
+           {Resource::kProcessIds, needs.processes + 3 * needs.threads + 4, "process ids", kShareProcesses},
+           {Resource::kMemory, needs.hosts * kHostBytesMin / kMegabyte, "MB of memory at the very least"},
+           {Resource::kAddresses, addresses / kMegabyte, "MB of address space"},
+           {Resource::kFileSize, file_bytes / kMegabyte, "MB for a sparse file in memory"},
+           {Resource::kMappings, std::max<uint64_t>(3 * needs.packs + 1000, contract::kProcessMappingsMax),
+            "mappings", kShareProcesses}}};
+}
+
+struct Limit {
+  Resource resource;
+  uint64_t left;
+  std::string name;
+};
+
+std::vector<Limit> read_limits() {
+  std::vector<Limit> limits;
+  const auto add = [&](Resource resource, std::optional<uint64_t> limit, uint64_t used, std::string name) {
+    if (limit) limits.push_back({resource, *limit - std::min(*limit, used), std::move(name)});
+  };
+  const auto megabytes = [](std::optional<uint64_t> count, uint64_t unit = 1) {
+    return count ? std::optional(*count * unit / kMegabyte) : std::nullopt;
+  };
+  add(Resource::kDescriptors, raise_soft_limit(RLIMIT_NOFILE), 0,
+      "the hard limit on open files (ulimit -Hn)");
+
+  struct sysinfo system {};
+  sysinfo(&system);
+  const uint64_t user_limit = raise_soft_limit(RLIMIT_NPROC);
+  if (geteuid() != 0) add(Resource::kProcessIds, user_limit, 0, "the hard limit on processes (ulimit -Hu)");
+  add(Resource::kProcessIds, read_number("/proc/sys/kernel/pid_max"), system.procs,
+      "the sysctl kernel.pid_max");
+  add(Resource::kProcessIds, read_number("/proc/sys/kernel/threads-max"), system.procs,
+      "the sysctl kernel.threads-max");
+  add(Resource::kMemory, megabytes(read_number("/proc/meminfo", "MemAvailable:"), 1024), 0,
+      "this machine's memory");
+  for (const Path& group : control_groups()) {
+    add(Resource::kProcessIds, read_number(group / "pids.max"),
+        read_number(group / "pids.current").value_or(0), group / "pids.max");
+    for (const auto& [limit, used] :
+         {std::pair("memory.max", "anon"), {"memory.limit_in_bytes", "total_rss"}}) {
+      add(Resource::kMemory, megabytes(read_number(group / limit)),
+          megabytes(read_number(group / "memory.stat", used)).value_or(0), group / limit);
+    }
+  }
+  raise_soft_limit(RLIMIT_DATA);
+  add(Resource::kAddresses, megabytes(raise_soft_limit(RLIMIT_AS)), 0, "the hard limit (ulimit -Hv)");
+  add(Resource::kFileSize, megabytes(raise_soft_limit(RLIMIT_FSIZE)), 0,
+      "the hard limit on file size (ulimit -Hf)");
+  add(Resource::kMappings, read_number("/proc/sys/vm/max_map_count"), 0, "the sysctl vm.max_map_count");
+  return limits;
+}
+
+void check_amount(const MachineNeeds& needs, const Need& need, std::span<const Limit> limits) {
+  std::string unit(need.unit);
+  if (need.resource == Resource::kDescriptors && needs.peers > 0)
+    unit += fmt::format(", with two for each of {} other workers", needs.peers);
+  for (const auto& [resource, left, name] : limits) {
+    if (resource != need.resource || left >= need.amount) continue;
+    if (needs.hosts == 0)
+      throw InputError("this worker needs at least {} {}, but {} leaves {}.\nRaise that.", need.amount, unit,
+                       name, left);
+    throw InputError(
+        "{} hosts on this worker need {} {}, but {} leaves {}.\nRaise that, or use more machines.{}",
+        needs.hosts, need.amount, unit, name, left, need.other_remedy);
+  }
 }
 
 }  // namespace
 
-// A pack has a file of blocks. A thread has a doorbell, a zygote, and files for a checkpoint. Two workers
-// that dial each other at once keep both streams.
+MachineLimits machine_limits() {
+  MachineLimits least;
+  for (const Limit& limit : read_limits())
+    least[limit.resource] = std::min(least[limit.resource], limit.left);
+  return least;
+}
+
+bool is_within(const MachineNeeds& needs, const MachineLimits& limits) {
+  return std::ranges::all_of(amounts_of(needs),
+                             [&](const Need& need) { return need.amount <= limits[need.resource]; });
+}
+
 void check_descriptors(const MachineNeeds& needs) {
-  const std::string unit =
-      needs.peers > 0 ? fmt::format("descriptors, with two for each of {} other workers", needs.peers)
-                      : "descriptors";
-  Budget(needs.hosts, needs.packs + 5 * needs.threads + 2 * needs.peers + kSpare, unit, kShareProcesses)
-      .check(raise_soft_limit(RLIMIT_NOFILE), 0, "the hard limit on open files (ulimit -Hn)");
+  check_amount(needs, amounts_of(needs).front(), read_limits());
 }
 
 void check_machine(const MachineNeeds& needs) {
@@ -127,9 +153,8 @@ void check_machine(const MachineNeeds& needs) {
   if (needs.threads > contract::staging::kThreadsMax) {
     throw InputError("a worker has at most {} threads.\nLower --threads.", contract::staging::kThreadsMax);
   }
-  check_descriptors(needs);
-  check_processes(needs);
-  check_memory(needs);
+  const std::vector<Limit> limits = read_limits();
+  for (const Need& need : amounts_of(needs)) check_amount(needs, need, limits);
 }
 
 void check_wide_features(HostId host, uint32_t features) {

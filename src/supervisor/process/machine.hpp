@@ -1,6 +1,7 @@
 // Whether this machine can run so many hosts, and what to tell the user when it cannot.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string_view>
 
@@ -17,6 +18,25 @@ struct MachineNeeds {
   uint64_t threads = 0;
   uint64_t peers = 0;  // other workers
 };
+
+enum class Resource : uint8_t { kDescriptors, kProcessIds, kMemory, kAddresses, kFileSize, kMappings };
+
+// How much of each resource is left, under the tightest limit on it.
+struct MachineLimits {
+  using Plain = void;
+  static constexpr uint64_t kNone = UINT64_MAX;
+
+  uint64_t& operator[](Resource resource) { return left[static_cast<size_t>(resource)]; }
+  uint64_t operator[](Resource resource) const { return left[static_cast<size_t>(resource)]; }
+
+  std::array<uint64_t, 6> left{kNone, kNone, kNone, kNone, kNone, kNone};
+};
+
+// This machine's. Raises soft limits as far as they go.
+MachineLimits machine_limits();
+
+// Whether check_machine() would find enough of each on a machine with these.
+bool is_within(const MachineNeeds& needs, const MachineLimits& limits);
 
 // Raises soft limits as far as they go. Throws InputError, naming the limit and the remedy, if the CPU, or
 // the process ids, descriptors, mappings or memory that are left, will not do.
