@@ -29,6 +29,7 @@ void PartitionRun::begin(std::unique_ptr<supervisor::HostPool> pool, const Saved
   hosts_ = std::move(pool);
   if (pin_threads) carrier_.allow_spinning();
   engine_options_ = {.threads = threads, .pin = pin_threads};
+  idle_since_ = transport::WallClock::now();
   if (!plan_.sits_out()) start_engine(saved, reached_);
 }
 

@@ -120,7 +120,8 @@ class PartitionRun {
   std::unique_ptr<WindowLoop> windows_;
   std::unique_ptr<CostMeter> costs_;
   UnchangedHosts unchanged_hosts_;
-  std::optional<const Traffic*> has_left_;  // the team in the last epoch, and still has its hosts
+  std::optional<const Traffic*> has_left_;       // the team in the last epoch, and still has its hosts
+  transport::WallClock::time_point idle_since_;  // while it sits out: when its last epoch ended
   bool signals_at_stop_ = true;
 };
 

@@ -76,7 +76,6 @@ std::vector<PartitionId> PartitionRun::listeners() const {
 }
 
 PartitionRun::Outcome PartitionRun::sit_out(EpochResult& result) {
-  const auto start = transport::WallClock::now();
   // Only now, since the team would have waited for it.
   if (const auto traffic = std::exchange(has_left_, std::nullopt)) {
     PageReader none([](BundleId) { return Bytes(); });
@@ -88,7 +87,8 @@ PartitionRun::Outcome PartitionRun::sit_out(EpochResult& result) {
   result.ending = outcome.ending;
   if (outcome.ending != Ending::kGuestFailed) times_.clock_ns = to_ns(outcome.end);
   hosts_->close_epoch(result.segment);
-  result.costs.wall_s = to_seconds(transport::WallClock::now() - start);
+  const auto now = transport::WallClock::now();
+  result.costs.wall_s = to_seconds(now - std::exchange(idle_since_, now));
   return outcome;
 }
 
@@ -119,7 +119,6 @@ auto PartitionRun::pack(const Shift& shift) -> std::optional<std::map<PartitionI
 }
 
 void PartitionRun::end_epoch(EpochResult& result, const Shift* shift) {
-  const auto start = transport::WallClock::now();
   std::optional<std::map<PartitionId, Luggage>> packed;
   Outcome outcome;
   if (plan_.sits_out()) {
@@ -132,6 +131,7 @@ void PartitionRun::end_epoch(EpochResult& result, const Shift* shift) {
     for (const PartitionId listener : listeners()) send_letter(listener, encode(outcome));
   }
   reached_ = outcome.end;
+  const auto start = plan_.sits_out() ? idle_since_ : costs_->epoch_start();
   const auto send_all = [&] {
     carrier_.wait_until([&] { return carrier_.has_sent_prompt_frames(); }, transport::Wait::kAlone);
   };
@@ -151,9 +151,9 @@ void PartitionRun::end_epoch(EpochResult& result, const Shift* shift) {
     own.bundles.merge(luggage.bundles);
   }
   send_all();
-  const double waited_s = plan_.sits_out() ? result.costs.wall_s : 0;
   shift_to(*shift, std::move(own), outcome);
-  result.costs.move_s = std::max(to_seconds(transport::WallClock::now() - start) - waited_s, 1e-9);
+  idle_since_ = plan_.sits_out() ? transport::WallClock::now() : costs_->epoch_start();
+  result.costs.move_s = std::max(to_seconds(idle_since_ - start), 1e-9);
   result.costs.wall_s += result.costs.move_s;
 }
 

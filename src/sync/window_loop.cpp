@@ -83,9 +83,11 @@ std::optional<RunningWindow> WindowLoop::open(const pacing::Pacer& pacer, EpochC
   if (!window) return std::nullopt;
   pace(pacer.window_start(window->floor), costs);
   auto now = transport::WallClock::now();
-  for (; !pacer.has_lease(now); now = transport::WallClock::now()) {
-    pace(now + 2ms, costs);
+  while (!pacer.has_lease(now)) {
+    carrier_.sleep_until(now + 2ms);
     carrier_.poll();  // throws if the door has closed
+    const auto before = std::exchange(now, transport::WallClock::now());
+    costs.exchange_s += to_seconds(now - before);
   }
   times_.clock_ns = to_ns(window->cap);
   return RunningWindow{*window, now};
@@ -202,7 +204,7 @@ VirtualTime WindowLoop::advance_alone(const RunningWindow& window, const pacing:
   engine_.advance_alone(cap, window.floor, [&](VirtualTime floor) {
     const auto now = transport::WallClock::now();
     if (!may_slide || now - last_start > kWindowWall / 2 || now - start > 4 * kWindowWall ||
-        pacer.over_budget(cap, now))
+        pacer.over_budget(cap, now) || !pacer.has_lease(now))
       return cap;
     last_start = now;
     synchronizer_.on_total(hosts_share(floor));

@@ -206,6 +206,19 @@ TEST_F(CoordinatorTest, a_silent_worker_gets_the_whole_timeout_if_nothing_is_qui
   }
 }
 
+TEST_F(CoordinatorTest, so_does_one_that_is_heard_again_later_than_others_that_were_silent_with_it) {
+  start({.workers = 3}, 3);
+  get_ready();
+  pool_.tick(5s);
+  pass(0s);
+  keep_silent(1, 4s);
+  EXPECT_EQ(coordinator_->recoveries(), 0);
+  pool_.on_heard(1);
+  pass(0s);
+  keep_silent(1, 4s);
+  EXPECT_EQ(coordinator_->recoveries(), 1);
+}
+
 TEST_F(CoordinatorTest, so_does_one_that_alone_holds_a_part_of_the_checkpoint) {
   get_ready();
   keep_silent(1, 10s);

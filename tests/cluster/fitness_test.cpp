@@ -113,6 +113,14 @@ TEST_F(Fitness, a_run_that_chooses_its_size_does_without_a_machine_that_its_shar
   EXPECT_THAT(at_work(), ElementsAre(1));
 }
 
+TEST_F(Fitness, a_failure_that_a_smaller_share_may_mend_is_a_recovery_like_any_other) {
+  start({.workers = 1, .likely_left = [](VirtualTime) -> Duration { return 0s; }}, 2);
+  say(0, Trouble{Trouble::Kind::kMachine});
+  pass(3s);
+  EXPECT_THAT(at_work(), ElementsAre(0, 1));
+  EXPECT_EQ(coordinator_->recoveries(), 1);
+}
+
 TEST_F(Fitness, every_recovery_has_the_copies_checked) {
   start({.workers = 1}, 1);
   for (int time = 0; time < 2; ++time) {

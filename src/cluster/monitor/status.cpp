@@ -41,7 +41,13 @@ class Survey {
       if (!is_local(id) || life_of(partitions[id].machine.pid) != Life::kStopped)
         dial(id, transport::Token(roster.secret));
     }
+    const WallDuration deadline = wall_now() + kFirstPatience;
     ask(kFirstPatience);
+    while (may_still_run(roster)) {
+      std::this_thread::sleep_for(20ms);
+      ask(kSecondPatience);
+      if (wall_now() >= deadline) break;
+    }
     for (size_t id = 0; id < partitions.size(); ++id) partitions[id].times = reading(id);
     ask(kSecondPatience);
     for (size_t id = 0; id < partitions.size(); ++id) {
@@ -65,6 +71,19 @@ class Survey {
 
  private:
   bool is_local(size_t id) const { return partitions_[id].machine.boot_id == here_; }
+
+  // The others stop for one that sits out only once the coordinator has missed it. The clocks that go with
+  // `frozen` must be those at which they have.
+  bool may_still_run(const Roster& roster) const {
+    bool lacks_idle = false, may_advance = false;
+    for (size_t id = 0; id < answers_.size(); ++id) {
+      const std::optional<ClockReading> times = reading(id);
+      lacks_idle |= !answers_[id] && (!times || times->next_ns == to_ns(kNever));
+      may_advance |=
+          answers_[id] && times->incarnation == roster.incarnation && partitions_[id].answer->may_advance;
+    }
+    return roster.state == "running" && lacks_idle && may_advance;
+  }
 
   // By all its addresses at once.
   void dial(size_t id, const transport::Token& token) {

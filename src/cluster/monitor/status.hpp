@@ -21,7 +21,11 @@ struct WorkerStatus {
   // For the failure timeout or longer:
   bool disk_is_stalled = false;
   bool is_held_up = false;  // it has had no order
-  void serialize(auto& archive) { archive(times, clock_file, cut_off, disk_is_stalled, is_held_up); }
+
+  bool may_advance = false;  // nothing but its peers would stop it
+  void serialize(auto& archive) {
+    archive(times, clock_file, cut_off, disk_is_stalled, is_held_up, may_advance);
+  }
 };
 
 // Readable by its owner only, and removed when the run ends.

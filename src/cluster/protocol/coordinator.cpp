@@ -50,6 +50,7 @@ void Coordinator::tick(WallDuration elapsed) {
   if (phase_ == Phase::kRunning) epochs_.tick(elapsed);
   const std::vector<WorkerId> overdue = gathering_.tick(elapsed);
   borrow();
+  freeze_for_silent(elapsed);
   pass_over_silent();
   if (phase_ >= Phase::kEnding) return;
   review_spares();

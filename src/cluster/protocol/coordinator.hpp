@@ -84,6 +84,9 @@ class Coordinator final : public Borrower, private Committer::Listener {
     if (workers_.assigned().empty()) moves_.want_workers(workers);
   }
 
+  // While something that only the caller knows of holds the run up, its clocks stand.
+  void set_hindered(bool is_hindered) { is_hindered_ = is_hindered; }
+
   // The first call decides the outcome, except that an error overrules kComplete.
   void end(Outcome outcome) override;
 
@@ -162,6 +165,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   void on_unanswered(WorkerId worker, const std::string& what, WallDuration unnoticed);
   bool needs_in_move(WorkerId worker) const;
   void note_dropout(WorkerId worker);
+  void freeze_for_silent(WallDuration elapsed);
   void pass_over_silent();
   bool is_quicker_without(const std::set<WorkerId>& silent, WallDuration waited) const;
   void suspect(const std::string& what, bool is_cause, WallDuration unnoticed,
@@ -211,6 +215,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   bool has_run_ = false;  // some incarnation of this coordinator was ready
   enum class Ledger : uint8_t { kUnchecked, kBeingChecked, kWhole, kLacking };
   Ledger ledger_ = Ledger::kUnchecked;  // in this roll call
+  bool is_hindered_ = false;
   bool awaits_vote_ = false;            // to order the next epoch
   std::string last_cause_;              // of a failure
   std::optional<PartitionId> culprit_;  // whose worker that was, if it was one's

@@ -31,6 +31,23 @@ void Coordinator::note_dropout(WorkerId worker) {
     services_.log.notify(workers_.name(worker) + " keeps dropping out, so the others go first for a while");
 }
 
+// The exchanges stop the others only for a worker that is in them. A silence of all is most likely the
+// coordinator's own, and says nothing against those that are heard again last.
+void Coordinator::freeze_for_silent(WallDuration elapsed) {
+  const bool are_all_quiet =
+      std::ranges::all_of(workers_.usable(), [this](WorkerId worker) { return pool_.is_quiet(worker); });
+  bool freezes = is_hindered_;
+  for (auto& [worker, member] : workers_.members()) {
+    member.shares_silence = pool_.is_quiet(worker) && (member.shares_silence || are_all_quiet);
+    if (!member.partition || pool_.silence(worker) <= silence_that_freezes(settings_.policy.failure_timeout))
+      continue;
+    freezes = true;
+    if (phase_ == Phase::kRunning && !are_all_quiet) epochs_.on_frozen_for(*member.partition, elapsed);
+  }
+  for (const auto& [worker, member] : workers_.members())
+    pool_.freeze(worker, freezes && member.partition && is_given_out());
+}
+
 // Waiting until that has cost as much as going on would loses at most twice what foresight could. The silent
 // workers stay members until the timeout, and the roll call that awaits them fences them if they wake.
 // Work that has failed since the last progress gets the whole timeout, as it may be what stalls its machines.
@@ -47,6 +64,7 @@ void Coordinator::pass_over_silent() {
     if (!pool_.is_quiet(worker)) continue;
     silent.insert(worker);
     if (!member.partition || member.is_passed_over || pool_.silence(worker) <= patience) continue;
+    if (member.shares_silence) return;
     if (attempts_.has_failed(placement, *member.partition)) return;
     overdue.push_back(worker);
     waited = std::max(waited, pool_.silence(worker));
@@ -74,8 +92,6 @@ void Coordinator::pass_over_silent() {
 
 // To get back to where the run stands. In a recovery's roll call that is only its newest checkpoint.
 bool Coordinator::is_quicker_without(const std::set<WorkerId>& silent, WallDuration waited) const {
-  if (std::ranges::all_of(workers_.usable(), [&](WorkerId worker) { return silent.contains(worker); }))
-    return false;
   const auto held = std::max(checkpoints_.newest_held(workers_, checkpoint_copier_.holders(), silent),
                              checkpoint_copier_.whole_without(silent));
   const bool is_restarting = phase_ == Phase::kGathering && recoveries_.is_under_way();

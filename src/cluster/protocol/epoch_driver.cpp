@@ -32,6 +32,8 @@ void EpochDriver::on_assigned() {
   replay_until_ = run_.committer.history().epochs.size();
   reached_ = run_.assignment.start();
   is_over_ = is_warm_ = false;
+  clocks_s_.clear();
+  told_s_ = 0;
   holdups_.clear();
   awaited_s_.clear();
   awaited_ = 0;
@@ -67,6 +69,13 @@ void EpochDriver::tick(WallDuration elapsed) {
   // next.
   if (!run_.committer.is_full()) return;
   if (const auto late = run_.committer.sole_holdup()) awaited_s_[*late] += to_seconds(elapsed);
+}
+
+// The team notes for itself whom it waits for.
+void EpochDriver::on_frozen_for(PartitionId silent, WallDuration elapsed) {
+  const Assignment& assignment = run_.assignment;
+  if (awaited_ > 0 && !assignment.plays(silent) && !finished_[assignment.team().front()])
+    awaited_s_[silent] += to_seconds(elapsed);
 }
 
 double EpochDriver::replay_s_until(EpochNumber epoch) const {
@@ -147,6 +156,21 @@ void EpochDriver::add_own_findings(std::span<EpochCosts> all) const {
   }
 }
 
+// Each partition's epochs add up to the run, but one that leaves the team ends its last before the shift
+// does. So an epoch ends by the clock of one that plays on. The clocks of those that sit out start with the
+// team's.
+double EpochDriver::wall_s_of(std::span<const EpochCosts> all) {
+  const bool is_first = clocks_s_.empty();
+  clocks_s_.resize(all.size());
+  const PartitionId first = run_.assignment.team().front();
+  for (PartitionId id = 0; id < all.size(); ++id)
+    clocks_s_[id] += all[is_first && !run_.assignment.plays(id) ? first : id].wall_s;
+  const auto& shift = run_.moves.shift();
+  const double now_s =
+      std::max(told_s_, clocks_s_[shift && all[first].move_s > 0 ? shift->team().front() : first]);
+  return now_s - std::exchange(told_s_, now_s);
+}
+
 void EpochDriver::conclude(const Spent& spent, uint32_t recoveries) {
   const auto earlier = [](const supervisor::HostFailure& a, const supervisor::HostFailure& b) {
     return std::pair(a.time, a.host) < std::pair(b.time, b.host);
@@ -172,19 +196,14 @@ void EpochDriver::conclude(const Spent& spent, uint32_t recoveries) {
   name_slow_disk(diagnosis);
   holdups_.clear();
   const Division& division = run_.assignment.division();
-  // Always the same partition's clock, so that the epochs add up to the run.
-  report.timing = {costs.front().wall_s,
-                   dilation_.target(),
-                   diagnosis.limited_by,
-                   diagnosis.slowest,
-                   division.placement.lookahead,
-                   division.skew_bound,
+  report.timing = {wall_s_of(all),    dilation_.target(),           diagnosis.limited_by,
+                   diagnosis.slowest, division.placement.lookahead, division.skew_bound,
                    recoveries};
 
   run_.checkpoints.add_work(report.timing.wall_s, report.end - reached_, all,
                             run_.workers.assigned_machines());
   if (is_in_new_work()) run_.services.partitioner.note_use(all);
-  auto shifted = run_.moves.on_epoch(report.timing, costs, !is_in_new_work(), run_.clock.now());
+  auto shifted = run_.moves.on_epoch(report.timing, all, team.size(), !is_in_new_work(), run_.clock.now());
   is_over_ = report.ending != Ending::kNone;
   if (ends_in_checkpoint_ && !is_over_) {
     run_.checkpoints.note_pause(pause_s);

@@ -38,6 +38,7 @@ class EpochDriver {
   // The run is to move as soon as it can.
   void hurry_move();
   void tick(WallDuration elapsed);
+  void on_frozen_for(PartitionId silent, WallDuration elapsed);
 
   // The workers have finished all that they were told to, and the run is not over.
   bool is_between_epochs() const { return awaited_ == 0 && !is_over_; }
@@ -62,6 +63,7 @@ class EpochDriver {
 
  private:
   void add_own_findings(std::span<EpochCosts> all) const;
+  double wall_s_of(std::span<const EpochCosts> all);
   void name_slow_disk(const pacing::Diagnosis& diagnosis);
   bool is_replay_short() const;
   void learn_from(VirtualTime end, std::span<const EpochCosts> all, std::span<const EpochCosts> costs);
@@ -83,7 +85,9 @@ class EpochDriver {
   VirtualTime reached_;
   bool is_over_ = false;
   bool is_warm_ = false;
-  pacing::Holdups holdups_;  // since the last epoch finished
+  std::vector<double> clocks_s_;  // by partition: the sum of its epochs
+  double told_s_ = 0;             // in the epochs' reports
+  pacing::Holdups holdups_;       // since the last epoch finished
   std::map<PartitionId, double>
       awaited_s_;  // likewise: for one worker's records alone, or those that sit out
 

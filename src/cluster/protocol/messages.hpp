@@ -84,7 +84,10 @@ struct Heartbeat {
   WallDuration lease{};              // from the coordinator: no window may open later than this after `sent`
   WallDuration round_trip{};         // from a worker
   WallDuration disk_stalled{};       // likewise
-  void serialize(auto& archive) { archive(failure_timeout, activity, sent, lease, round_trip, disk_stalled); }
+  bool freezes = false;              // from the coordinator: no window may open until the next
+  void serialize(auto& archive) {
+    archive(failure_timeout, activity, sent, lease, round_trip, disk_stalled, freezes);
+  }
 };
 
 // ---- From the coordinator.
@@ -373,6 +376,12 @@ inline WallDuration lease_length(WallDuration failure_timeout, WallDuration rene
 // How often each end speaks when it has nothing to say.
 inline WallDuration heartbeat_interval(WallDuration failure_timeout) {
   return std::min<WallDuration>(failure_timeout / 8, 250ms);
+}
+
+// The clocks stop when one end has not heard the other for this long. That is a heartbeat before anybody is
+// called quiet, and so before the run is said to be frozen.
+inline WallDuration silence_that_freezes(WallDuration failure_timeout) {
+  return 3 * heartbeat_interval(failure_timeout);
 }
 
 }  // namespace slowlight

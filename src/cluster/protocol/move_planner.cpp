@@ -106,8 +106,8 @@ bool MovePlanner::on_order() {
 }
 
 std::optional<placement::Placement> MovePlanner::on_epoch(EpochTiming& timing,
-                                                          std::span<const EpochCosts> costs, bool is_replay,
-                                                          WallDuration now) {
+                                                          std::span<const EpochCosts> all, size_t team_size,
+                                                          bool is_replay, WallDuration now) {
   now_ = now;
   if (moved_ && !is_replay) {
     const double with_move_s = to_seconds(now - *std::exchange(moved_, std::nullopt));
@@ -116,12 +116,12 @@ std::optional<placement::Placement> MovePlanner::on_epoch(EpochTiming& timing,
   }
   if (course_ == Course::kMoving) moved_ = now;
   auto shifted = std::exchange(shift_, std::nullopt);
-  const double took_s = costs.front().move_s;
+  const double took_s = std::ranges::max_element(all, {}, &EpochCosts::move_s)->move_s;
   if (!shifted || took_s == 0) return std::nullopt;
   if (2 * took_s > timing.wall_s) timing.limited_by = "move";
   shift_s_ = (shift_s_.value_or(took_s) + took_s) / 2;
   partitioner_.on_shifted(*shifted);
-  if (sizer_ && shifted->team().size() != costs.size()) sizer_->restart();
+  if (sizer_ && shifted->team().size() != team_size) sizer_->restart();
   return shifted;
 }
 

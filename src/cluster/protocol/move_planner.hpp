@@ -78,8 +78,8 @@ class MovePlanner {
 
   // For each that has ended. The first new one after a move is charged with its time. Returns the placement
   // that holds from now on, if it is new.
-  std::optional<placement::Placement> on_epoch(EpochTiming& timing, std::span<const EpochCosts> costs,
-                                               bool is_replay, WallDuration now);
+  std::optional<placement::Placement> on_epoch(EpochTiming& timing, std::span<const EpochCosts> all,
+                                               size_t team_size, bool is_replay, WallDuration now);
 
   struct Recovery {
     double restore_s = 0;

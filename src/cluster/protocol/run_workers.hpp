@@ -46,6 +46,7 @@ class RunWorkers {
     WallDuration unanswered{};                // since it was first called, if it has no inventory
     bool is_excused = false;                  // from the roll call, and from work, until it answers
     bool is_quiet = false;                    // a spare that is not heard from, and so is not waited for
+    bool shares_silence = false;              // since it was last heard, all others have been quiet too
     bool is_passed_over = false;              // it had work, and is now waited for no more than a spare
     bool is_leaving = false;                  // it has given notice, and gets no more work
     std::optional<PartitionId> understudies;  // a spare: it gets ready to take over this one

@@ -53,7 +53,7 @@ void Worker::on_connected(const std::string& own_address, std::vector<std::strin
 
 void Worker::on_disconnected() {
   connected_ = false;
-  lease_end_ = WallDuration{};
+  frozen_from_ = lease_end_ = {};
   incarnation_ = {};
   depot_.cancel();
   stop([] {});
@@ -97,8 +97,15 @@ void Worker::tick(WallDuration elapsed) {
   }
 }
 
-void Worker::on_message(Message message) {
+void Worker::on_heard() {
   silence_ = {};
+  frozen_from_ = is_told_to_freeze_
+                     ? WallDuration{}
+                     : std::min(lease_end_, executor_.now() + silence_that_freezes(failure_timeout_));
+}
+
+void Worker::on_message(Message message) {
+  on_heard();
   // After any prune, which would remove the pages of a copy that is half made.
   if (std::holds_alternative<message::Deposit>(message.body) && message.incarnation == incarnation_)
     return in_background(
@@ -172,9 +179,12 @@ void Worker::quit(bool success) {
 
 void Worker::on(message::Heartbeat& heartbeat) {
   failure_timeout_ = heartbeat.failure_timeout;
-  if (!heartbeat.sent) return;
-  round_trip_.on_returned(*heartbeat.sent, executor_.now());
-  if (heartbeat.lease > 0s) lease_end_ = std::max(lease_end_.load(), *heartbeat.sent + heartbeat.lease);
+  is_told_to_freeze_ = heartbeat.freezes;
+  if (heartbeat.sent) {
+    round_trip_.on_returned(*heartbeat.sent, executor_.now());
+    if (heartbeat.lease > 0s) lease_end_ = std::max(lease_end_, *heartbeat.sent + heartbeat.lease);
+  }
+  on_heard();
 }
 
 void Worker::on(message::RollCall& call) {
@@ -250,7 +260,7 @@ void Worker::forget_fetched() {
 
 void Worker::on(message::RunEpoch& run) {
   if (!run.replay || run.order.checkpoint) forget_fetched();
-  run.order.lease_end = &lease_end_;
+  run.order.lease_end = &frozen_from_;
   auto result = std::make_shared<EpochResult>();
   PageStore* pages = run.order.checkpoint
                          ? &parts_->begin({run.epoch + 1, incarnation_}, run.base, run.has_one_disk)

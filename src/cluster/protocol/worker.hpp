@@ -85,7 +85,7 @@ class Worker {
   // ---- From the connection to the coordinator.
 
   void on_connected(const std::string& own_address, std::vector<std::string> aliases = {});
-  void on_heard() { silence_ = {}; }
+  void on_heard();
   void on_message(Message message);
   void on_disconnected();
 
@@ -105,7 +105,8 @@ class Worker {
 
   WallDuration failure_timeout() const { return failure_timeout_; }
   bool hears_coordinator() const;
-  bool has_lease() const { return executor_.now() < lease_end_.load(); }
+  bool has_lease() const { return executor_.now() < lease_end_; }
+  bool may_open_window() const { return stage_ == Stage::kAssigned && executor_.now() < frozen_from_.load(); }
   // It has finished what it was told to do, and has had no new order for the failure timeout.
   bool is_held_up() const { return activity_.first == Activity::kResting && unchanged_ > failure_timeout_; }
   const std::string& status_secret() const { return status_secret_; }
@@ -156,7 +157,9 @@ class Worker {
   bool is_quitting_ = false;
   WallDuration failure_timeout_ = RunPolicy{}.failure_timeout;
   WallDuration silence_{};
-  std::atomic<WallDuration> lease_end_{};  // read by the session
+  WallDuration lease_end_{};
+  bool is_told_to_freeze_ = false;
+  std::atomic<WallDuration> frozen_from_{};  // unless more is heard; read by the session
   RoundTrip round_trip_;
   RoomAsker room_;
   WallDuration since_heartbeat_{};

@@ -88,8 +88,14 @@ void WorkerPool::send_heartbeat(WorkerId worker) {
   const WallDuration lease = lease_for(worker);
   member.was_denied_lease = lease == 0s;
   member.lease_left = std::max(member.lease_left, lease - member.silence);
-  send(worker, {.body = message::Heartbeat{
-                    .failure_timeout = failure_timeout_, .sent = member.last_beat, .lease = lease}});
+  send(worker, {.body = message::Heartbeat{.failure_timeout = failure_timeout_,
+                                           .sent = member.last_beat,
+                                           .lease = lease,
+                                           .freezes = member.is_frozen}});
+}
+
+void WorkerPool::freeze(WorkerId worker, bool freezes) {
+  if (std::exchange(workers_.at(worker).is_frozen, freezes) != freezes) send_heartbeat(worker);
 }
 
 WallDuration WorkerPool::longest_round_trip() const {
@@ -123,6 +129,7 @@ void WorkerPool::lend(Borrower& borrower, WorkerId worker, uint32_t threads) {
 void WorkerPool::give_back(WorkerId worker, bool has_handed_on) {
   workers_.at(worker).borrower = nullptr;
   workers_.at(worker).has_handed_on = has_handed_on;
+  freeze(worker, false);
   dismiss_if_due(worker);
 }
 

@@ -100,6 +100,8 @@ class WorkerPool {
            (silence(worker) > quiet_after() || workers_.at(worker).disk_stalled > disk_patience);
   }
   void send(WorkerId worker, const Message& message);
+  // Stops its clock, or lets it go on.
+  void freeze(WorkerId worker, bool freezes);
   // It joins again, as a new worker.
   void drop(WorkerId worker, const std::string& cause);
 
@@ -127,6 +129,7 @@ class WorkerPool {
     WallDuration round_trip{};
     WallDuration lease_left{};  // at most
     bool was_denied_lease = false;
+    bool is_frozen = false;
     Borrower* borrower = nullptr;
     bool has_given_notice = false;
     bool has_handed_on = true;  // or it exits without success

@@ -191,6 +191,7 @@ void Run::tick(WallDuration elapsed) {
     surroundings_.progress.show(fmt::format("completing flows.csv: {} flows are left", flows));
   if (state_.is<course::Concluding>()) roster_.update_at_end(lack_of_room_);
   if (!state_.is<course::Running>()) return;
+  coordinator_->set_hindered(!lack_of_room_.empty());
   roster_.update(*coordinator_, lack_of_room_.empty() ? inputs_->hindrance() : lack_of_room_);
   if (!job_.quiet && surroundings_.progress.is_due()) {
     surroundings_.progress.show(describe_progress(*coordinator_, contents_.experiment(), surroundings_.pool,

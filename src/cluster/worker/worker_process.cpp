@@ -210,9 +210,9 @@ class WorkerProcess final : private Membership {
     const auto links = links_.lock();
     if (connection->service() == transport::Service::kStatus) {
       const bool cut_off = !worker_.hears_coordinator() || (links && links->is_stalled());
-      return connection->send(
-          encode(WorkerStatus{clock_.read(), clock_.path(), cut_off,
-                              watch_.stalled() > worker_.failure_timeout(), worker_.is_held_up()}));
+      return connection->send(encode(WorkerStatus{clock_.read(), clock_.path(), cut_off,
+                                                  watch_.stalled() > worker_.failure_timeout(),
+                                                  worker_.is_held_up(), worker_.may_open_window()}));
     }
     const auto request = decode<PeerRequest>(bytes);
     if (const auto* link = std::get_if<request::Link>(&request)) {

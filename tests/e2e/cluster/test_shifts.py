@@ -12,8 +12,8 @@ import time
 import pytest
 
 from harness import experiment, fat_tree, flow_experiment, program, slowlight, wait_until
-from machines import (BRISK, MS, Machines, assert_whole, await_progress, events, family, kill, loaded,
-                      results, shifting, while_alive)
+from machines import (BRISK, MS, WITH_TOKEN, Machines, assert_whole, await_progress, events, family, kill,
+                      loaded, results, shifting, status, while_alive)
 
 # Two more processes, with a full pipe between them.
 PIPE = "i=0; while :; do i=$((i + 1)); echo $i; done | while read i; do echo $i; sleep 0.0005; done"
@@ -99,14 +99,14 @@ def skip_without_own_names():
         pytest.skip("this kernel gives a process no name of its own")
 
 
-def start_with_a_bench(lab, workers):
+def start_with_a_bench(lab, workers, *options):
     """Two pods need two of the machines, each of which has a name of its own."""
     skip_without_own_names()
     settings = flow_experiment("100s", stop="100s", sync="causal", topology=fat_tree(2, 2, 4))
     machines = Machines(lab)
     for name in range(workers):
         machines.add(name, prefix=[*OWN_NAME, f"machine{name}"])
-    output = machines.start(settings, workers)
+    output = machines.start(settings, workers, *options)
     return output, await_progress(output, 1)
 
 
@@ -181,4 +181,29 @@ def test_all_take_part_if_the_first_team_lacks_memory(lab):
     expected = results(lab.run(settings))  # first, since each run writes the experiment's file
     output = machines.start(settings, 4)
     assert_whole(output, expected)
-    assert "2 of the 4 workers start" in events(output) and "so all now take part" in events(output)
+    assert "sit out" not in events(output) and output.summary["recoveries"] == 0
+
+
+@pytest.mark.parametrize("victim", ["idle", "coordinator"])
+def test_no_clock_moves_while_one_that_owns_none_is_paused(lab, victim):
+    """The epoch would go on for hours."""
+    skip_without_own_names()
+    machines = Machines(lab)
+    for name in range(3):
+        machines.add(name, prefix=[*OWN_NAME, f"machine{name}"])
+    settings = flow_experiment("100s", stop="100s", sync="causal", topology=fat_tree(2, 2, 4))
+    output = lab.start(settings, "--listen", machines.address, "--workers", 3, "--epoch", "10h",
+                       "--failure-timeout", "1h", env=WITH_TOKEN)
+
+    def clocks_when(state):
+        now = while_alive(output, lambda: (answer := status(output))["state"] == state and answer)
+        return [each["clock_ns"] or 0 for each in now["partitions"]]
+
+    while_alive(output, lambda: max(clocks_when("running")) > 0)
+    idle = status(output)["partitions"][clocks_when("running").index(0)]["pid"]
+    pid = idle if victim == "idle" else output.process.pid
+    kill(pid, signum=signal.SIGSTOP)
+    seen = [max(clocks_when("frozen")) for _ in range(4)]
+    kill(pid, signum=signal.SIGCONT)
+    assert seen[-1] - seen[0] <= 32_000  # the bound
+    while_alive(output, lambda: max(clocks_when("running")) > seen[-1] + 32_000)

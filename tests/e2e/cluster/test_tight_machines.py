@@ -1,0 +1,55 @@
+"""Workers whose limits leave room for their shares, and for little more."""
+import resource
+
+import pytest
+
+from cluster.test_shifts import start_with_a_bench
+from harness import PATIENCE_S, experiment, fat_tree, program
+from machines import Machines, await_progress, events, family, kill, shifting, while_alive
+
+TICKS = experiment(program("all", "sh", "-c", "while :; do echo; sleep 0.1; done"), stop="3s",
+                   topology=fat_tree(2, 3, 8, latency="1ms"), host={"per_process": 1})
+
+
+def tight(lab, count, descriptors):
+    """A worker needs a descriptor for each host, two for each peer, and 69."""
+    machines = Machines(lab)
+    limit = {"preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (descriptors, descriptors))}
+    for name in range(count):
+        machines.add(name, **limit)
+    return machines, limit
+
+
+def test_no_shift_exceeds_a_limit_and_a_needed_worker_is_taken_however_often_it_restarts(lab):
+    expected = lab.run(TICKS).digest
+    machines, limit = tight(lab, 3, 69 + 4 + 20)
+    output = lab.start({**TICKS, "dilation": 2}, *machines.placement(3), env=shifting(1))
+    await_progress(output, 500_000_000)
+    assert "restoring" not in events(output)
+    for name in (1, 1, 2):
+        losses = events(output).count("lost worker")
+        machines.crash(name)
+        while_alive(output, lambda: events(output).count("lost worker") > losses)
+        short_handed = events(output).count("on 1 workers")
+        while_alive(output, lambda: events(output).count("on 1 workers") > short_handed)
+        whole = events(output).count("on 3 workers")
+        machines.add(name, **limit)
+        while_alive(output, lambda: events(output).count("on 3 workers") > whole)
+    assert output.process.wait(PATIENCE_S) == 0 and output.digest == expected
+
+
+def test_causal_sync_cuts_a_pod_that_no_worker_can_hold(lab):
+    machines, _ = tight(lab, 3, 69 + 4 + 20)
+    output = machines.start({**TICKS, "sync": "causal", "stop": "200ms"}, 3)
+    assert output.process.wait(PATIENCE_S) == 0 and output.summary["recoveries"] == 0
+
+
+@pytest.mark.parametrize("on_failure", ["resume", "abort"])
+def test_a_killed_guest_brings_in_those_that_sit_out_unless_the_run_is_to_abort(lab, on_failure):
+    output, pids = start_with_a_bench(lab, 3, "--on-failure", on_failure)
+    kill(max(map(family, pids), key=len)[-1])
+    if on_failure == "abort":
+        assert output.process.wait(PATIENCE_S) == 1 and "killed from outside" in output.summary["reason"]
+    else:
+        await_progress(output, 1, recoveries=1)
+        assert "all 3 workers share the hosts evenly" in events(output)
