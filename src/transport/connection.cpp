@@ -8,8 +8,6 @@
 namespace slowlight::transport {
 namespace {
 
-constexpr size_t kStatusBytesMax = 4096;
-
 // Before the other connections get a turn.
 constexpr int kCallsPerTurn = 8;
 
@@ -92,7 +90,7 @@ void Connection::open_channel(Channel::Role role, const Token& token) {
       role, token,
       Channel::Options{
           .frame_bytes_max = kFrameBytesMax, .context = {static_cast<char>(service_)}, .build = build});
-  reassembler_.emplace(service_ == Service::kStatus ? kStatusBytesMax : kMessageBytesMax);
+  reassembler_.emplace(message_bytes_max(service_));
 }
 
 void Connection::expire_after(WallDuration patience, const char* cause) {

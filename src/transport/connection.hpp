@@ -24,6 +24,12 @@ enum class Service : char {
   kStatus = 'S',  // to a worker, with the run's status secret
 };
 
+// An epoch's records are one message, so between those who know the token only memory is a limit.
+inline size_t message_bytes_max(Service service) {
+  if (service == Service::kStatus) return 4096;
+  return service == Service::kRival ? UINT32_MAX : SIZE_MAX;
+}
+
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   struct Handlers {

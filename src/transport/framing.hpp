@@ -12,7 +12,6 @@ namespace slowlight::transport {
 
 inline constexpr size_t kPieceBytes = 256 << 10;
 inline constexpr size_t kFrameBytesMax = kPieceBytes + 1;
-inline constexpr size_t kMessageBytesMax = size_t{1} << 32;
 
 // Takes the next frame's worth from the front of `rest`.
 inline Bytes take_frame(ByteView& rest) {
