@@ -25,9 +25,8 @@ spec:
             - sh
             - -c
             - >-
-              set -- --listen 0.0.0.0:7000 --workers 16;
-              [ -e /results/out/committed/run ] && exec slowlight resume /results/out "$@";
-              exec slowlight run /experiment/experiment.yaml -o /results/out "$@"
+              exec slowlight run /experiment/experiment.yaml -o /results/out --or-resume
+              --listen 0.0.0.0:7000 --workers 16
           envFrom: [{secretRef: {name: slowlight}}]
           volumeMounts: [{name: results, mountPath: /results}]
       volumes: [{name: results, persistentVolumeClaim: {claimName: slowlight-results}}]

@@ -4,6 +4,7 @@
 #   sbatch --nodes 16 --time 2:00:00 slowlight.sbatch EXPERIMENT.yaml OUTPUT [more options of `slowlight run`]
 #
 # Submit the same line again after the time limit, on any number of nodes, and the run goes on.
+# If the experiment or its files have changed since, the job is refused.
 # OUTPUT and the program (`slowlight` on the PATH, or $SLOWLIGHT) must lie where all nodes see them.
 #SBATCH --job-name=slowlight
 #SBATCH --output=slowlight-job-%j.out
@@ -12,19 +13,9 @@
 #SBATCH --no-kill
 #SBATCH --signal=B:TERM@30
 set -eu
-experiment=$1 output=$2
+experiment=$1 output=$(realpath -m "$2")
 shift 2
-
-# `resume` takes all options but --set, since the output folder holds the experiment.
-what=$(realpath -m "$experiment") options=() is_setting=
-for word in "$@"; do
-  case $word in --set | --set=*) is_setting=1 ;; -*) is_setting= ;; esac
-  if [ "$is_setting" ]; then what+=" $word"; else options+=("$word"); fi
-done
-if [ -n "$(ls -A "$output" 2>/dev/null)" ] && began=$(cat "$output.state/experiment" 2>/dev/null) && [ "$began" != "$what" ]; then
-  echo "$output holds a run of $began. Submit that line again, or give another OUTPUT." >&2
-  exit 2
-fi
+case " $* " in *" --workers"[\ =]*) ;; *) set -- "$@" --workers "$SLURM_JOB_NUM_NODES" ;; esac
 
 slowlight=$(command -v "${SLOWLIGHT:-slowlight}")
 address_of() { scontrol show node "$1" | grep -o 'NodeAddr=[^ ]*' | cut -d= -f2; }
@@ -43,10 +34,4 @@ srun --no-kill --kill-on-bad-exit=0 --cpu-bind=none --whole bash -c '
   [ $status != 2 ]
 ' worker "$slowlight" worker --join "$head:$port" --state "$output.state" || end_job &
 
-placement=(--listen "[::]:$port" --workers "$SLURM_JOB_NUM_NODES")
-if [ -e "$output/committed/run" ]; then
-  exec "$slowlight" resume "$output" "${placement[@]}" "${options[@]}"
-fi
-mkdir -p "$output.state"
-echo "$what" >"$output.state/experiment"
-exec "$slowlight" run "$experiment" -o "$output" "${placement[@]}" "$@"
+exec "$slowlight" run "$experiment" -o "$output" --or-resume --listen "[::]:$port" "$@"

@@ -1,6 +1,7 @@
 // `slowlight plan`.
 #include <nlohmann/json.hpp>
 
+#include "base/scratch_folder.hpp"
 #include "cli/command.hpp"
 #include "cli/options.hpp"
 #include "experiment/units.hpp"
@@ -18,20 +19,6 @@ struct Options {
   std::optional<Duration> round_trip, sample;
   std::optional<Rate> nic;
   bool json = false;
-};
-
-// A folder for the samples, removed with its scope.
-struct Scratch {
-  Scratch() {
-    std::string name = std::filesystem::temp_directory_path() / "slowlight-plan-XXXXXX";
-    or_throw(mkdtemp(name.data()) == nullptr ? -1 : 0, "make a folder for the samples");
-    path = name;
-  }
-  ~Scratch() {
-    std::error_code ignored;
-    remove_all(path, ignored);
-  }
-  Path path;
 };
 
 void print_json(const Plan& plan, bool projected) {
@@ -101,9 +88,9 @@ int plan(Options& options) {
   cluster.policy.overtime = {};
   cluster.policy.checkpoint_interval = 24h;
   cluster.policy.rebalance = false;
-  const Scratch scratch;
-  Cluster workers(cluster, scratch.path / "state");
-  (options.json ? print_json : print_table)(make_plan(loaded, workers, options.plan, scratch.path),
+  const ScratchFolder scratch("slowlight-plan");
+  Cluster workers(cluster, scratch.path() / "state");
+  (options.json ? print_json : print_table)(make_plan(loaded, workers, options.plan, scratch.path()),
                                             options.round_trip.has_value());
   return kExitComplete;
 }

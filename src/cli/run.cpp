@@ -8,8 +8,10 @@
 #include "cluster/monitor/launch_watch.hpp"
 #include "cluster/net/event_loop.hpp"
 #include "cluster/standby_process.hpp"
+#include "cluster/store/ledger.hpp"
 #include "experiment/text.hpp"
 #include "sweep/local_state.hpp"
+#include "sweep/same_run.hpp"
 
 namespace slowlight::run_command {
 namespace {
@@ -73,19 +75,35 @@ void add_standby_option(CLI::App& parser, ClusterOptions& options) {
       ->needs("--machines");
 }
 
+// Throws InputError if it holds another.
+bool holds_same_run(const Path& output, const ExperimentOptions& experiment, ClusterOptions options) {
+  const LaunchWatch watch(options.policy.failure_timeout);
+  if (!exists(output / kLedgerFolder / kRunFile)) return false;
+  options.hidden.push_back(output);
+  require_same_run(output, ExperimentSource(experiment.file), experiment.overrides, hidden_paths(options));
+  return true;
+}
+
 Action define_run(CLI::App& parser) {
   struct Options {
     ExperimentOptions experiment;
     Path output;
     ClusterOptions cluster;
+    bool may_resume = false;
   };
   auto options = std::make_shared<Options>();
   add_experiment_options(parser, options->experiment);
   parser.add_option("-o,--output", options->output, "A new folder for the results (EXPERIMENT.out)")
       ->type_name("DIR");
+  parser
+      .add_flag("--or-resume", options->may_resume,
+                "If that folder holds a run of the same inputs, resume it")
+      ->needs("--output");
   add_placement_options(parser, options->cluster);
   add_standby_option(parser, options->cluster);
   return [options] {
+    if (options->may_resume && holds_same_run(options->output, options->experiment, options->cluster))
+      return run_job(options->cluster, {.output = options->output, .resumes = true});
     Job job{.output = options->output, .launched = wall_now()};
     LoadedExperiment loaded = [&] {
       const LaunchWatch watch(options->cluster.policy.failure_timeout);

@@ -7,6 +7,7 @@
 #include "cluster/store/local_disk.hpp"
 #include "experiment/executable.hpp"
 #include "experiment/input_files.hpp"
+#include "sweep/same_run.hpp"
 #include "sweep/table.hpp"
 
 namespace slowlight {
@@ -96,14 +97,14 @@ std::optional<std::string> EarlierRuns::claim(const Combination& run, LoadedExpe
 
   const Key wanted = key_of(Identity::of(loaded.experiment));
   if (held && key_of(*held) == wanted) {
-    if (const auto change = change_since(own, *held, loaded)) refuse(own, *change);
+    if (const auto change = change_since(own, *held, loaded, files_)) refuse(own, *change);
     return run.name;
   }
   // Runs of another `folder` or `show` have the same settings, and differ only in what they read.
   std::optional<std::pair<Path, std::string>> differs;
   for (auto [other, end] = otherwise_named_.equal_range(wanted); other != end; ++other) {
     const Path folder = output_ / other->second;
-    const auto change = change_since(folder, Identity::of_folder(folder).value(), loaded);
+    const auto change = change_since(folder, Identity::of_folder(folder).value(), loaded, files_);
     if (!change) return otherwise_named_.extract(other).mapped();
     differs = {folder, *change};
   }
@@ -135,23 +136,6 @@ bool EarlierRuns::takes_path_of(const Path& folder, const LoadedExperiment& load
     return true;
   }
   return false;
-}
-
-std::optional<std::string> EarlierRuns::change_since(const Path& folder, const Identity& identity,
-                                                     const LoadedExperiment& loaded) const {
-  std::optional<History> begun;
-  if (is_directory(folder / kLedgerFolder) && read_summary(folder).value("status", "") != "complete") {
-    EpochDisk ledger(folder / kLedgerFolder);
-    begun = load_manifests(ledger);
-  }
-  // An unfinished run also keeps what it pinned just after its last commit's end.
-  Identity pinned = identity;
-  if (begun) pinned.read.merge(Identity::of(decode_inputs(begun->run.inputs), *begun, &identity).read);
-  if (const auto changed = files_.first_change(pinned, folder, loaded))
-    return fmt::format("read {}, which has changed since", *changed);
-  const auto changed = begun ? files_.first_launch_change(begun->run, loaded) : std::nullopt;
-  if (changed) return fmt::format("began with {}, which has changed since", *changed);
-  return std::nullopt;
 }
 
 }  // namespace slowlight

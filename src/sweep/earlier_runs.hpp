@@ -22,8 +22,6 @@ class EarlierRuns {
 
   static Key key_of(const Identity& identity) { return {identity.model, identity.settings, identity.seed}; }
   bool takes_path_of(const Path& folder, const LoadedExperiment& loaded);
-  std::optional<std::string> change_since(const Path& folder, const Identity& identity,
-                                          const LoadedExperiment& loaded) const;
 
   Path output_;
   PinnedFiles& files_;

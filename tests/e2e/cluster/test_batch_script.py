@@ -6,7 +6,7 @@ import subprocess
 import pytest
 import yaml
 
-from harness import PATIENCE_S, ROOT, SLOWLIGHT, Output, wait_until
+from harness import PATIENCE_S, ROOT, SLOWLIGHT, Output, experiment, program, wait_until
 from machines import MS, free_port, loaded
 
 # Like the real one, it passes on only the variables that `sbatch --export` named.
@@ -26,9 +26,9 @@ def submit(lab):
            "SLURM_EXPORT_ENV": "SLOWLIGHT"}
     jobs = []
 
-    def start(*options, script="slowlight.sbatch"):
-        jobs.append(subprocess.Popen(["bash", ROOT / "examples" / script, lab.inputs / "e.yaml",
-                                      lab.path / "out", *options], env=env, start_new_session=True))
+    def start(*options, script="slowlight.sbatch", output="out", experiment=lab.inputs / "e.yaml"):
+        jobs.append(subprocess.Popen(["bash", ROOT / "examples" / script, experiment,
+                                      f"{lab.path}/{output}", *options], env=env, start_new_session=True))
         return jobs[-1]
     yield start
     for job in jobs:
@@ -46,6 +46,50 @@ def test_the_same_line_goes_on_with_the_same_options_and_another_is_refused(lab,
     assert submit("--set", "seed=2", *line).wait(PATIENCE_S) == 2
     assert submit(*line).wait(PATIENCE_S) == 0
     assert max(int(epoch["end_ns"]) - int(epoch["start_ns"]) for epoch in output.table("epochs.csv")) < MS / 2
+
+
+@pytest.mark.parametrize("spelling", ["out/", "out/.", "link"])
+def test_a_job_is_refused_after_an_edit_however_its_folder_is_written(lab, submit, spelling):
+    (lab.path / "link").symlink_to("out")
+    (lab.inputs / "words").write_text("old")
+    settings = experiment(program(0, "cat", "words"))
+    (lab.inputs / "e.yaml").write_text(yaml.safe_dump(settings))
+    assert submit(output=spelling).wait(PATIENCE_S) == 0
+    assert submit().wait(PATIENCE_S) == 0
+    (lab.inputs / "e.yaml").write_text(yaml.safe_dump({**settings, "seed": 5}))
+    assert submit(output=spelling).wait(PATIENCE_S) == 2
+    (lab.inputs / "e.yaml").write_text(yaml.safe_dump(settings))
+    (lab.inputs / "words").write_text("new")
+    assert submit(output=spelling).wait(PATIENCE_S) == 2
+    assert submit(experiment=lab.path / "out/experiment.yaml").wait(PATIENCE_S) == 0
+    assert Output(lab.path / "out").text(0) == "old"
+
+
+def test_a_job_that_waits_for_its_turn_then_runs_its_own_line(lab, submit):
+    """The first is held until the second waits."""
+    line = "--set", "dilation=auto", "--set", "stop=100us", "--vary"
+    first = submit(*line, "seed=1", script="slowlight-sweep.sbatch")
+    wait_until(lambda: (lab.path / "out").exists())
+    os.killpg(first.pid, signal.SIGSTOP)
+    second = submit(*line, "seed=1,2", script="slowlight-sweep.sbatch", output="out//")
+    wait_until(lambda: subprocess.run(["pgrep", "-s", str(second.pid), "flock"]).returncode == 0)
+    os.killpg(first.pid, signal.SIGCONT)
+    assert first.wait(PATIENCE_S) == 0 and second.wait(PATIENCE_S) == 0
+    assert [run["status"] for run in Output(lab.path / "out").table("sweep.csv")] == ["complete"] * 2
+
+
+@pytest.mark.parametrize("script", SCRIPTS)
+def test_the_line_may_say_how_many_workers(submit, script):
+    job = submit(*SCRIPTS[script], "--set", "stop=100us", "--workers", "auto", script=script)
+    assert job.wait(PATIENCE_S) == 0
+
+
+@pytest.mark.parametrize("script", SCRIPTS)
+def test_what_a_failed_job_leaves_is_hidden_from_guests(lab, submit, script):
+    job = submit(*SCRIPTS[script], "--set", "typo=1", script=script, output=f"{lab.inputs.name}/failed")
+    assert job.wait(PATIENCE_S) == 2
+    os.killpg(job.pid, signal.SIGKILL)
+    assert "failed.state/" not in lab.run(experiment(program(0, "find", ".", "-type", "f"))).text(0)
 
 
 @pytest.mark.parametrize("script", SCRIPTS)
