@@ -19,7 +19,7 @@ constexpr uint64_t kGrownForks = 50;
 constexpr uint32_t kHosts = 48;
 
 // What leaves each machine room for little more than a share.
-enum class Scarce : uint8_t { kDescriptors, kMemory, kProcessIds, kSomethingUnseen };
+enum class Scarce : uint8_t { kDescriptors, kMemory, kProcessIds, kSomethingUnseen, kNothing };
 
 class TightCluster final : ScriptedWorkers {
  public:
@@ -69,11 +69,17 @@ class TightCluster final : ScriptedWorkers {
     return testing::AssertionFailure() << log_ << coordinator_->outcome().reason;
   }
 
+  void lose_two_in_one_recovery() {
+    lose(0);
+    pass(1200ms);
+    lose(1);
+  }
+
+  uint32_t count() const { return rooms_.size(); }
   uint32_t recoveries() const { return coordinator_->recoveries(); }
   const std::string& log() const { return log_; }
 
  private:
-  uint32_t count() const { return rooms_.size(); }
   bool goes_on() const { return coordinator_->phase() < Coordinator::Phase::kEnding; }
   const placement::Placement& placement() const { return coordinator_->assignment().division().placement; }
 
@@ -100,7 +106,8 @@ class TightCluster final : ScriptedWorkers {
         supervisor::needs_of(experiment_, topology_, hosts, threads_[machine], placement().partitions - 1);
     if (!supervisor::is_within(needs, info_of(machine).limits))
       return Trouble{order ? Trouble::Kind::kMachine : Trouble::Kind::kUnfit, "too many hosts"};
-    const bool has_grown = scarce_ != Scarce::kDescriptors && order && order->epoch >= grows_at_;
+    const bool has_grown =
+        scarce_ != Scarce::kDescriptors && scarce_ != Scarce::kNothing && order && order->epoch >= grows_at_;
     if (has_grown && hosts.size() > rooms_[machine]) return Trouble{Trouble::Kind::kMachine, "killed"};
     return std::nullopt;
   }
@@ -156,6 +163,16 @@ TEST(Capacity, a_run_that_needs_all_its_machines_survives_late_growth_and_waves_
     TightCluster cluster(seed, static_cast<Scarce>(seed / 2 % 4));
     cluster.strike(seed / 8 % 4);
     EXPECT_TRUE(cluster.gets_further()) << seed;
+  }
+}
+
+TEST(Capacity, a_second_loss_in_a_replay_is_not_taken_for_a_lack_of_memory) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    TightCluster cluster(seed, Scarce::kNothing);
+    if (cluster.count() < 4) continue;
+    cluster.lose_two_in_one_recovery();
+    EXPECT_TRUE(cluster.gets_further()) << seed;
+    EXPECT_THAT(cluster.log(), testing::Not(testing::ContainsRegex("too large|their memory"))) << seed;
   }
 }
 

@@ -43,6 +43,16 @@ struct Spacing {
   int due = 0;
 };
 
+TEST(Checkpoints, a_run_that_was_stopped_takes_some_within_as_much_work_however_dear_they_are) {
+  for (const bool was_stopped : {false, true}) {
+    Checkpoints checkpoints(History{}, {});
+    if (was_stopped) checkpoints.expect_stop_after(60);
+    checkpoints.add_work(20, 1ms, std::array{EpochCosts{.memory_bytes = 1UL << 40}},
+                         std::array{MachineInfo{}});
+    EXPECT_EQ(checkpoints.is_due(), was_stopped);
+  }
+}
+
 TEST(Checkpoints, a_storm_after_calm_hours_brings_them_closer_until_it_is_over) {
   for (const double between_s : {1, 2, 5}) {
     Spacing run;

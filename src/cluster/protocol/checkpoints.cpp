@@ -21,6 +21,9 @@ constexpr double kIntervalSecondsMin = 2;
 // The load may have risen, or a machine paused, just as the copies were made.
 constexpr double kDragPerCostMax = 6, kDragIntervalSecondsMax = 60;
 
+// However dear they are, a run that keeps being stopped must keep most of what each stint has done.
+constexpr double kCheckpointsPerStint = 3;
+
 // A commit takes some milliseconds, however short its epoch.
 constexpr double kEpochSecondsMin = 0.1;
 
@@ -103,6 +106,14 @@ Checkpoint Checkpoints::look_up(CheckpointId id) const {
   return *std::ranges::find(manifest.checkpoints, id, &Checkpoint::id);
 }
 
+std::vector<Checkpoint> Checkpoints::kept() const {
+  std::vector<Checkpoint> all;
+  for (const CheckpointId id : kept_) {
+    if (valid_.contains(id)) all.push_back(look_up(id));
+  }
+  return all;
+}
+
 void Checkpoints::start(const std::optional<CheckpointId>& restored) {
   making_.reset();
   std::erase_if(kept_, [&](CheckpointId id) { return !restored || id.epoch >= restored->epoch; });
@@ -114,6 +125,7 @@ void Checkpoints::start(const std::optional<CheckpointId>& restored) {
 void Checkpoints::add_work(double wall_s, Duration length, std::span<const EpochCosts> costs,
                            std::span<const MachineInfo> machines) {
   work_s_ += wall_s;
+  own_work_s_ += wall_s;
   work_since_due_s_ += wall_s;
   last_epoch_s_ = wall_s;
   const double length_s = to_seconds(length);
@@ -137,6 +149,8 @@ bool Checkpoints::is_due() const {
     interval_s = std::max(interval_s, std::min(cost_s_ * work_per_cost, replay_s));
   const double drag_s = std::min(drag_s_, kDragPerCostMax * cost_s_);
   interval_s = std::max(interval_s, std::min(kSpacings[1].work_per_cost * drag_s, kDragIntervalSecondsMax));
+  const double stint_s = std::max(stint_s_, own_work_s_);
+  interval_s = std::min(interval_s, std::max(kIntervalSecondsMin, stint_s / kCheckpointsPerStint));
   return work_since_due_s_ > 0 && work_since_due_s_ + last_epoch_s_ >= interval_s;
 }
 

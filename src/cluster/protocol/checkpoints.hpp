@@ -28,6 +28,8 @@ class Checkpoints {
   void add_work(double wall_s, Duration length, std::span<const EpochCosts> costs,
                 std::span<const MachineInfo> machines);
   void tick(WallDuration at_work) { failures_.add_work(to_seconds(at_work)); }
+  // The run has been stopped and resumed after so much work, on average, and may be again.
+  void expect_stop_after(double work_s) { stint_s_ = work_s; }
   void on_failure_at_work() { failures_.on_failure(); }
 
   // By the spacing of a calm run, at the end of another epoch like the last. Moves wait for this, so
@@ -57,6 +59,10 @@ class Checkpoints {
 
   // The manifest is durable, so a later coordinator will know of its checkpoints.
   void on_recorded(const Manifest& manifest);
+
+  // Those that are stored, and the same of an earlier coordinator: see replay_notes.hpp.
+  std::vector<Checkpoint> kept() const;
+  void inherit(const Checkpoint& checkpoint) { valid_.emplace(checkpoint.id, checkpoint); }
 
   // Once the checkpoint under way has been made or has failed: what the workers may now remove.
   std::optional<message::Prune> conclude();
@@ -120,6 +126,8 @@ class Checkpoints {
   double undragged_dilation_ = 0;  // of the last epoch before the checkpoint
   bool is_dragged_ = false;        // the epoch under way
   double last_epoch_s_ = 0;
+  double stint_s_ = INFINITY;    // the work that a coordinator is likely to get done
+  double own_work_s_ = 0;        // that this one has
   double work_s_ = 0;            // since the last one
   double work_since_due_s_ = 0;  // since the last that was not merely prudent
 };

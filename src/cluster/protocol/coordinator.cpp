@@ -31,9 +31,7 @@ Coordinator::Coordinator(Settings settings, History committed, Disk& ledger, Wor
     return;
   }
   pool_.hear_depots(*this, true);
-  const auto launch = settings_.calendar - (executor_.now() - settings_.launched);
-  if (settings_.resumed)
-    recoveries_.on_resumed(settings_.recoveries, interregnum ? 0s : launch - settings_.last_commit);
+  if (settings_.resumed) on_resumed();
   if (interregnum) recoveries_.on_failure(executor_.now() - interregnum->last_heard, false);
   call_roll();
 }
@@ -262,6 +260,7 @@ void Coordinator::call_roll(bool asks_depots_afresh) {
 
 void Coordinator::start_if_gathered() {
   if ((!has_run_ && !settings_.may_start()) || !may_advance()) return;
+  if (replay_notes_ && replay_notes_->is_loading()) return;
   const bool is_blind = !has_run_ && settings_.picks_team && gauger_.awaits_readings();
   if ((is_blind || !checkpoint_copier_.all_answered()) && !gathering_.is_patience_over()) return;
   // A run that does not borrow was given all its workers at once, and has since lost any that it lacks.
@@ -323,8 +322,10 @@ void Coordinator::on_ready() {
 // Does whatever has become possible.
 void Coordinator::go_on() {
   if (phase_ != Phase::kRunning) return;
-  if (checkpoint_copier_.conclude(incarnation_) && checkpoints_.just_stored())
+  if (checkpoint_copier_.conclude(incarnation_) && checkpoints_.just_stored()) {
     attempts_.on_checkpoint_stored(checkpoints_.just_stored()->epoch);
+    if (replay_notes_ && recoveries_.is_under_way()) replay_notes_->store(checkpoints_.kept());
+  }
   awaits_vote_ = !may_advance();
   if (!epochs_.is_between_epochs() || awaits_vote_) return;
   const MovePlanner::Step step = moves_.next_step();

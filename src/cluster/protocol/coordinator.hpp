@@ -22,6 +22,7 @@
 #include "cluster/protocol/leavers.hpp"
 #include "cluster/protocol/outage_prober.hpp"
 #include "cluster/protocol/recoveries.hpp"
+#include "cluster/protocol/replay_notes.hpp"
 #include "cluster/standby/leader.hpp"
 
 namespace slowlight {
@@ -156,6 +157,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   void release_if_quiet();
 
   // coordinator_failures.cpp: what has gone wrong, and whether to try again.
+  void on_resumed();
   void on_trouble(WorkerId worker, const message::Trouble& trouble);
   bool may_have_lacked_memory(PartitionId partition) const;
   bool undo_move(WorkerId worker, const message::Trouble& trouble);
@@ -199,6 +201,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   CommitCopier commit_copier_;
   CheckpointCopier checkpoint_copier_{
       history().run.id, settings_.own_depot, {pool_, workers_, checkpoints_, services_, *this}, executor_};
+  std::optional<ReplayNotes> replay_notes_;  // if resumed
   std::optional<FileSpreader> spreader_;
   OutageProber prober_{settings_.policy.failure_timeout, pool_, workers_, services_.log};
   Recoveries recoveries_{history(), executor_};

@@ -14,6 +14,19 @@ constexpr WallDuration kInquiry = 1s;
 
 }  // namespace
 
+void Coordinator::on_resumed() {
+  const auto launch = settings_.calendar - (executor_.now() - settings_.launched);
+  recoveries_.on_resumed(settings_.recoveries, settings_.interregnum ? 0s : launch - settings_.last_commit);
+  if (history().epochs.empty()) return;
+  checkpoints_.expect_stop_after(history().epochs.back().spent.wall_s / recoveries_.count());
+  if (!settings_.own_depot) return;
+  replay_notes_.emplace(history(), *settings_.own_depot->disk, executor_).load([this](const auto& noted) {
+    const bool had_any = checkpoints_.has_any();
+    for (const Checkpoint& checkpoint : noted) checkpoints_.inherit(checkpoint);
+    if (!had_any && checkpoints_.has_any()) regather();  // to ask the depots too
+  });
+}
+
 // In any other roll call the failure has been counted, or nothing has run yet.
 bool Coordinator::needs_in_move(WorkerId worker) const {
   return phase_ == Phase::kGathering && has_run_ && !recoveries_.is_under_way() &&

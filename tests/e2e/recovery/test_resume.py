@@ -238,3 +238,20 @@ def test_a_folder_without_a_run_is_refused_and_left_alone(lab):
     (lab.inputs / "notes").write_text("mine")
     assert "holds no run" in slowlight("resume", lab.inputs, status=2).stderr
     assert [path.name for path in lab.path.rglob("*")] == ["experiment", "notes"]
+
+
+def test_a_checkpoint_of_a_replay_serves_the_next_resume_though_nothing_was_committed_since(lab):
+    """Each step of the program takes a while, in the replay too."""
+    work = "while :; do i=0; while [ $i -lt 3000 ]; do i=$((i + 1)); done; sleep 0.001; done"
+    output = lab.start(experiment(program(0, "sh", "-c", work), stop="1000s"), "--threads", 1,
+                       "--epoch", "50ms", "--checkpoint-every", "1h")
+    while_alive(output, lambda: output.virtual_ns > 0 and len(output.table("epochs.csv")) > 40)
+    output.process.terminate()
+    output.process.wait()
+    for awaited in ("committed/run-*/replayed", None):
+        output.process = lab.spawn("resume", output.path, "--threads", 1, "--checkpoint-every", "100ms")
+        while_alive(output, lambda: any(output.path.glob(awaited)) if awaited
+                    else events(output).count("restoring") == 2)
+        output.process.terminate()
+        output.process.wait()
+    assert "restoring the checkpoint" in events(output)
