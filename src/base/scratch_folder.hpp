@@ -1,4 +1,4 @@
-// A new folder in TMPDIR that only its owner can open. It is removed with its scope.
+// A new folder that only its owner can open. It is removed with its scope.
 #pragma once
 
 #include <cstdlib>
@@ -10,8 +10,8 @@ namespace slowlight {
 
 class ScratchFolder {
  public:
-  explicit ScratchFolder(const std::string& stem) {
-    std::string name = std::filesystem::temp_directory_path() / (stem + "-XXXXXX");
+  explicit ScratchFolder(const Path& stem) {
+    std::string name = stem.string() + "-XXXXXX";
     or_throw(mkdtemp(name.data()) == nullptr ? -1 : 0, "make the folder " + name);
     path_ = name;
   }

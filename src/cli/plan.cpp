@@ -88,7 +88,7 @@ int plan(Options& options) {
   cluster.policy.overtime = {};
   cluster.policy.checkpoint_interval = 24h;
   cluster.policy.rebalance = false;
-  const ScratchFolder scratch("slowlight-plan");
+  const ScratchFolder scratch(std::filesystem::temp_directory_path() / "slowlight-plan");
   Cluster workers(cluster, scratch.path() / "state");
   (options.json ? print_json : print_table)(make_plan(loaded, workers, options.plan, scratch.path()),
                                             options.round_trip.has_value());

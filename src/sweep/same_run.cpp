@@ -28,7 +28,7 @@ void require_same_run(const Path& folder, const ExperimentSource& source,
                       const std::vector<std::string>& overrides, std::vector<std::string> hidden) {
   const auto held = Identity::of_folder(folder);
   if (!held) throw InputError("{} does not say what run it holds. Choose another folder.", folder.string());
-  const ScratchFolder scratch("slowlight-inputs");
+  const ScratchFolder scratch(folder / ".inputs");  // a container may have no TMPDIR
   PinnedFiles files(source, scratch.path() / "blobs", std::move(hidden));
   const LoadedExperiment loaded = files.load({.overrides = overrides});
   const Identity wanted = Identity::of(loaded.experiment, held->model);

@@ -67,7 +67,7 @@ def test_a_job_is_refused_after_an_edit_however_its_folder_is_written(lab, submi
 
 def test_a_job_that_waits_for_its_turn_then_runs_its_own_line(lab, submit):
     """The first is held until the second waits."""
-    line = "--set", "dilation=auto", "--set", "stop=100us", "--vary"
+    line = "--set", "dilation=auto", "--set", "stop=200us", "--vary"
     first = submit(*line, "seed=1", script="slowlight-sweep.sbatch")
     wait_until(lambda: (lab.path / "out").exists())
     os.killpg(first.pid, signal.SIGSTOP)
@@ -80,7 +80,7 @@ def test_a_job_that_waits_for_its_turn_then_runs_its_own_line(lab, submit):
 
 @pytest.mark.parametrize("script", SCRIPTS)
 def test_the_line_may_say_how_many_workers(submit, script):
-    job = submit(*SCRIPTS[script], "--set", "stop=100us", "--workers", "auto", script=script)
+    job = submit(*SCRIPTS[script], "--set", "stop=200us", "--workers", "auto", script=script)
     assert job.wait(PATIENCE_S) == 0
 
 
