@@ -75,7 +75,8 @@ def test_a_job_that_waits_for_its_turn_then_runs_its_own_line(lab, submit):
     wait_until(lambda: subprocess.run(["pgrep", "-s", str(second.pid), "flock"]).returncode == 0)
     os.killpg(first.pid, signal.SIGCONT)
     assert first.wait(PATIENCE_S) == 0 and second.wait(PATIENCE_S) == 0
-    assert [run["status"] for run in Output(lab.path / "out").table("sweep.csv")] == ["complete"] * 2
+    rows = Output(lab.path / "out").table("sweep.csv")
+    assert {(row["seed"], row["status"]) for row in rows} == {("1", "complete"), ("2", "complete")}
 
 
 @pytest.mark.parametrize("script", SCRIPTS)
