@@ -111,6 +111,7 @@ class Visibility {
   bool is_own(const Path& path, const struct stat& status) const;
   bool is_state(const Path& path, const struct stat& status) const;
   bool is_passing(const Path& path) const;
+  bool lies_in_pack() const;
   bool is_covered(const Path& path, bool counts_arguments) const;
   bool is_secret(const Path& path, const struct stat& status) const;
   bool holds(const Path& folder, const char* name) const { return originals_.entry(folder / name).exists(); }

@@ -95,3 +95,11 @@ def test_a_private_file_that_is_not_shown_is_not_taken_for_missing(shared, name,
     file = project(shared, f"cat {shared}/far/{name} || echo default", files={f"far/{name}": "64"})
     (shared / "far" / name).chmod(mode)
     assert f"{name}, which exists" in slowlight("run", file, "-o", shared / "out", *ONE, status=1).stderr
+
+
+def test_a_pack_misses_its_readers_private_file_as_its_author_did(shared):
+    file = project(shared, f"cat {shared}/far/note || echo none", files={"far/other": ""})
+    slowlight("sweep", file, "--vary", "seed=1", "-o", shared / "sweep", *ONE)
+    slowlight("pack", shared / "sweep", "-o", shared / "pack")
+    (shared / "far/note").touch(0o600)
+    assert "have the digests" in slowlight("sweep", shared / "pack", "-o", shared / "again", *ONE).stdout
