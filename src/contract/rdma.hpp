@@ -9,13 +9,13 @@
 // not listed here: the worker puts their departures on the cable among the NIC's own.
 //
 // An activation's list has all the events before its horizon that no earlier list had, and lasts until the
-// activation ends. Each event but a Placement or a PacketLeft wakes the host at its time, as an arrival does.
+// activation ends. Each event but a Placement or a tally wakes the host at its time, as an arrival does.
 //
 // A Placement wakes nobody, unless RdmaPort::watch says so. It may be listed long after its time, in an
 // activation that has nothing else to do, and joined with others that no guest could have seen apart. All
 // that depends on horizons. So it must change memory and nothing else: not the clock, a counter or a random
 // stream. Store it before any guest runs at or after its time, and before any later event of the list is
-// handled. Store those that are left when the activation ends. A PacketLeft is counted in the same way.
+// handled. Store those that are left when the activation ends. A tally is counted in the same way.
 #pragma once
 
 #include <type_traits>
@@ -101,7 +101,10 @@ enum class Kind : uint8_t {
   kPortCounted,
   kSealed,
   kResetPort,
+  kSendsEnded,
 };
+
+constexpr bool is_tally(Kind kind) { return kind == Kind::kPacketLeft || kind == Kind::kSendsEnded; }
 
 // How each command and event begins. The next one follows at `bytes`, rounded up to 8.
 struct Record {
@@ -212,17 +215,6 @@ struct Barrier : Record {
   static constexpr Kind kKind = Kind::kBarrier;
 };
 
-// A PacketStamp is to come for the packet that the host's sockets begin to send at this very time.
-struct StampPacket : Record {
-  static constexpr Kind kKind = Kind::kStampPacket;
-};
-
-// The sockets have begun a packet to another NIC of the host. They keep it until PassedInside answers.
-struct SentInside : Record {
-  static constexpr Kind kKind = Kind::kSentInside;
-  uint32_t ip_bytes;
-};
-
 // Followed by its Pieces.
 struct PostReceive : Record {
   static constexpr Kind kKind = Kind::kPostReceive;
@@ -235,7 +227,7 @@ struct PostReceive : Record {
 // The NIC asks for a send's or a write's bytes with Fetches, a megabyte ahead of the wire. With kIsCarried
 // they come in Carried records straight after this one instead, which spares a wake and two bus delays.
 // That is the way for messages of up to kCarriedBytesMax, while the pair has no fence waiting and less than
-// that carried and not completed.
+// that carried and not ended.
 struct PostSend : Record {
   static constexpr Kind kKind = Kind::kPostSend;
   static constexpr uint32_t kCarriedBytesMax = 2 << 20;
@@ -323,6 +315,12 @@ struct Completion : Record {
   bool is_departure;  // the send is not done, but its last packet has left for the first time
 };
 
+// In its place, for one that is carried or fenced. The program learns nothing, and its queue stays as full.
+struct SendsEnded : Record {
+  static constexpr Kind kKind = Kind::kSendsEnded;
+  uint32_t pair, epoch, sends_done;
+};
+
 // After the first three Alarms, as after any Completion that failed, the pair is in State::kError.
 struct Notice : Record {
   static constexpr Kind kKind = Kind::kNotice;
@@ -355,31 +353,6 @@ struct PortCounted : Record {
 struct ManagerDatagram : Record {
   static constexpr Kind kKind = Kind::kManagerDatagram;
   uint32_t source_address, source_pair;
-};
-
-// Those of one priority come in the order of their StampPackets.
-struct PacketStamp : Record {
-  static constexpr Kind kKind = Kind::kPacketStamp;
-  VirtualTime first_bit;
-  uint8_t priority;
-};
-
-// A packet of the sockets has begun to leave by the cable.
-struct PacketLeft : Record {
-  static constexpr Kind kKind = Kind::kPacketLeft;
-  uint32_t ip_bytes;
-};
-
-// The oldest packet of SentInside has had its last turn, and arrives at a time that is yet to come.
-struct PassedInside : Record {
-  static constexpr Kind kKind = Kind::kPassedInside;
-  VirtualTime last_bit;
-};
-
-// Whether the sockets are to stop sending to the host's other NICs, since enough of their packets wait.
-struct PauseInside : Record {
-  static constexpr Kind kKind = Kind::kPauseInside;
-  bool is_paused;
 };
 
 template <class T>

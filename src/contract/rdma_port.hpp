@@ -1,7 +1,7 @@
 // Where a host's runtime and its worker hand each other the lists of contract/rdma.hpp. Usable without libc.
 #pragma once
 
-#include "contract/rdma.hpp"
+#include "contract/rdma_sockets.hpp"
 
 namespace slowlight::contract::rdma {
 

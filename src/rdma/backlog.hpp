@@ -34,7 +34,7 @@ class Backlog {
     static_cast<Record&>(event) = {telling.time, bytes, T::kKind,
                                    static_cast<uint8_t>(index_of(telling.nic))};
     if constexpr (std::is_same_v<T, Fetch>) return push(telling, event, true);
-    push(telling, Event{bytes_.size()}, T::kKind != Kind::kPacketLeft);
+    push(telling, Event{bytes_.size()}, !is_tally(T::kKind));
     bytes_.append(reinterpret_cast<const char*>(&event), sizeof event).append(more).append(-bytes % 8, '\0');
   }
 

@@ -50,7 +50,7 @@ char* Events::append(Record wanted) {
 void Events::add(const Record& event) {
   auto* added = static_cast<Record*>(std::memcpy(append(event), &event, event.bytes));
   added->time = last_;
-  if (event.kind != Kind::kPacketLeft) first_waking_ = std::min(first_waking_, last_);
+  if (!is_tally(event.kind)) first_waking_ = std::min(first_waking_, last_);
 }
 
 void Events::place(VirtualTime time, uint8_t nic, const Piece& to, const Payload& payload) {
@@ -87,7 +87,7 @@ void Events::find_first_waking() {
   for (size_t at = joined_; at < used_ && first_waking_ == kNever;
        at += record_at(&records_[at]).padded_bytes()) {
     const Record& record = record_at(&records_[at]);
-    if (record.kind == Kind::kPacketLeft) continue;
+    if (is_tally(record.kind)) continue;
     if (!as_placement(record) || watch_.covers(as_placement(record)->to, places_zeros(record)))
       first_waking_ = record.time;
   }

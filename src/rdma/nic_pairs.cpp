@@ -265,7 +265,11 @@ void Nic::fail(Pair& pair, const Failure& failure) {
 
 void Nic::complete(Pair& pair, const Message& request, Status status) {
   ++pair.sends_done;
-  if (status == Status::kSuccess && !(request.flags & PostSend::kSignaled)) return;
+  if (status == Status::kSuccess && !(request.flags & PostSend::kSignaled)) {
+    if (request.flags & (PostSend::kIsCarried | PostSend::kFence) && pair.number != kManagerPair)
+      tell_host(SendsEnded{{}, pair.number, pair.settings.epoch, pair.sends_done});
+    return;
+  }
   Completion done{{}, request.id, pair.number, pair.settings.epoch, request.length};
   done.sends_done = pair.sends_done;
   done.status = status;

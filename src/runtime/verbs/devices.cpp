@@ -129,7 +129,7 @@ class Devices final : public Rdma, private nic::Relay {
   static const rdma::Piece* accessed_by(const rdma::Record& event) {
     if (event.kind == rdma::Kind::kPlacement) return &static_cast<const rdma::Placement&>(event).to;
     static constexpr rdma::Piece kNothing{};
-    if (event.kind == rdma::Kind::kPacketLeft) return &kNothing;
+    if (rdma::is_tally(event.kind)) return &kNothing;
     if (event.kind == rdma::Kind::kFetch) return &static_cast<const rdma::Fetch&>(event).from;
     return event.kind == rdma::Kind::kAtomic ? &static_cast<const rdma::Atomic&>(event).at : nullptr;
   }
@@ -171,6 +171,8 @@ class Devices final : public Rdma, private nic::Relay {
         return RegisteredMemory::run_atomic(static_cast<const rdma::Atomic&>(event));
       case rdma::Kind::kCompletion:
         return Pair::complete(static_cast<const rdma::Completion&>(event));
+      case rdma::Kind::kSendsEnded:
+        return Pair::note_ended(static_cast<const rdma::SendsEnded&>(event));
       case rdma::Kind::kNotice:
         return Pair::notice(static_cast<const rdma::Notice&>(event));
       case rdma::Kind::kPacketNumbers:

@@ -148,7 +148,7 @@ bool Pair::revoke() {
 
 void Pair::reset() {
   epoch_ = ++objects().epochs;
-  sends_done_ = fenced_sends_ = carried_bytes_ = receives_.posted = 0;
+  sends_done_ = uncompleted_ = fenced_sends_ = carried_bytes_ = receives_.posted = 0;
   sends_.release(arena());
 }
 
@@ -294,7 +294,7 @@ long Pair::check_send(const ib_uverbs_send_wr& request, Pieces pieces, uint32_t 
       (is_datagram_ && (!context.find<Route>(request.wr.ud.ah) || !sends_bytes || verb < Verb::kSend ||
                         bytes > 128U << active_mtu())))
     return -EINVAL;
-  return sends_.size() + before < attributes_->max_send_wr ? 0 : -ENOMEM;
+  return uncompleted_ + sends_.size() + before < attributes_->max_send_wr ? 0 : -ENOMEM;
 }
 
 long Pair::post_send(const ib_uverbs_send_wr& request, Pieces pieces) {
@@ -326,6 +326,18 @@ long Pair::post_send(const ib_uverbs_send_wr& request, Pieces pieces) {
   return 0;
 }
 
+void Pair::end_sends(uint32_t sends_done) {
+  for (; sends_done_ != sends_done && !sends_.empty(); ++sends_done_, ++uncompleted_) {
+    carried_bytes_ -= sends_.pop_front();
+    fenced_sends_ -= fenced_sends_ != 0;
+  }
+}
+
+void Pair::note_ended(const rdma::SendsEnded& ended) {
+  Pair* pair = objects().find<Pair>(ended.nic, ended.pair);
+  if (pair && pair->epoch_ == ended.epoch) pair->end_sends(ended.sends_done);
+}
+
 void Pair::complete(const rdma::Completion& completion) {
   if (auto* queue =
           completion.shared ? objects().find<SharedQueue>(completion.nic, completion.shared) : nullptr)
@@ -337,10 +349,8 @@ void Pair::complete(const rdma::Completion& completion) {
   if (completion.is_receive) {
     pair->receives_.posted -= pair->receives_.posted != 0;
   } else if (!completion.is_departure) {
-    for (; pair->sends_done_ != completion.sends_done && !pair->sends_.empty(); ++pair->sends_done_) {
-      pair->carried_bytes_ -= pair->sends_.pop_front();
-      pair->fenced_sends_ -= pair->fenced_sends_ != 0;
-    }
+    pair->end_sends(completion.sends_done);
+    pair->uncompleted_ = 0;
   }
   (completion.is_receive ? pair->received_ : pair->sent_)
       ->add({entry_for(completion, pair->is_datagram_), completion.time - link::port().config.pcie_delay},

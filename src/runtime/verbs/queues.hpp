@@ -67,6 +67,7 @@ class Pair final : public ObjectOf<ObjectKind::kPair> {
   long post_receive(uint64_t id, Pieces pieces);
 
   static void complete(const rdma::Completion& completion);
+  static void note_ended(const rdma::SendsEnded& ended);
   static void notice(const rdma::Notice& notice);
   static void take_numbers(const rdma::PacketNumbers& numbers);
 
@@ -78,6 +79,7 @@ class Pair final : public ObjectOf<ObjectKind::kPair> {
   long check(const ib_uverbs_modify_qp& request) const;
   void reset();
   void tell_settings();
+  void end_sends(uint32_t sends_done);
   bool may_carry(Pieces pieces, uint64_t bytes) const;
   void list_send(const ib_uverbs_send_wr& request, Pieces pieces, uint8_t flags, const Route* route);
 
@@ -88,7 +90,8 @@ class Pair final : public ObjectOf<ObjectKind::kPair> {
   const bool is_datagram_ = type_ == IBV_QPT_UD;
   uint32_t epoch_;
   ReceiveCount receives_;
-  uint32_t sends_done_ = 0;
+  uint32_t sends_done_ = 0;     // by the NIC
+  uint32_t uncompleted_ = 0;    // of those: they keep their places until a completion
   uint32_t fenced_sends_ = 0;   // of `sends_`: up to the last that has a fence
   uint32_t carried_bytes_ = 0;  // their sum
   Ring<uint32_t> sends_;        // the bytes carried for each one that is not known to be done

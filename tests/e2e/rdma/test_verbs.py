@@ -22,7 +22,7 @@ def server_and_client(*command, **settings):
     "counting_shared_receives", "time_wait", "listening_on_loopback", "listening_on_both_families",
     "listening_on_two_addresses", "listening_on_a_shared_port", "packet_numbers",
     "building_requests", "building_all_or_none", "stamping", "building_long_batches", "posting_long_lists",
-    "completing_within_a_poll"])
+    "completing_within_a_poll", "writing_unsignaled"])
 def test_within_a_host(lab, case):
     output = lab.run(experiment(program(0, CASES, case), host=RDMA))
     assert output.text(0) == "right\n"

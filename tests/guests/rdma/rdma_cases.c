@@ -373,6 +373,7 @@ int main(int count, char** words) {
   CASE(posting_long_lists)
   CASE(completing_within_a_poll)
   CASE(spraying, words[2])
+  CASE(writing_unsignaled)
   CASE(stamping)
   CASE(refusing)
   CASE(paths)

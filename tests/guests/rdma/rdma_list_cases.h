@@ -58,6 +58,27 @@ static void posting_long_lists(void) {
   MUST(strlen(memory + kHalf) == kListed);
 }
 
+// Without any completion, through 3.75 MiB and past a fence.
+static void writing_unsignaled(void) {
+  enum { kEach = 64 << 10 };
+  make_long_pairs();
+  volatile char* last = memory + kHalf + kEach - 1;
+  struct ibv_sge piece = {(uintptr_t)memory, kEach, region->lkey};
+  struct ibv_send_wr *refused,
+      write = {0, NULL, &piece, 1, .wr.rdma = {(uintptr_t)memory + kHalf, region->rkey}};
+  long first = 0;
+  for (char round = 1; round <= kListed; ++round, usleep(100)) {
+    memory[kEach - 1] = round;
+    write.send_flags = round == 10 ? IBV_SEND_FENCE : 0;
+    const long start = now_ns();
+    MUST(!ibv_post_send(near, &write, &refused));
+    while (*last != round) now_ns();
+    const long took = now_ns() - start;
+    MUST(round == 10 || labs(took - (first = first ?: took)) < 100);
+  }
+  MUST(ibv_post_send(near, &write, &refused) == ENOMEM);
+}
+
 static void completing_within_a_poll(void) {
   make_extended_pairs();
   MUST(!post((struct Work){IBV_WR_RDMA_WRITE, 0, kHalf, 1}));
