@@ -48,7 +48,7 @@ void bring_up(long fd, NicId nic) {
   }
 }
 
-// A number, or an address of either family.
+// A number, an interface's name, or an address of either family.
 struct Attribute {
   static Attribute address(uint16_t name, uint32_t ip) {
     if (!is_ipv6(ip)) return {name, __builtin_bswap32(ip)};
@@ -58,19 +58,26 @@ struct Attribute {
     return made;
   }
 
+  static Attribute interface(uint16_t name, NicId nic) {
+    Attribute made{name, 0};
+    made.header.rta_len = sizeof made;
+    memcpy(made.value.data(), kInterfaceNames[index_of(nic)], sizeof *kInterfaceNames);
+    return made;
+  }
+
   Attribute(uint16_t name, uint32_t number) : header{RTA_LENGTH(sizeof number), name} {
     memcpy(value.data(), &number, sizeof number);
   }
 
   rtattr header;
-  Ipv6Address value;
+  Ipv6Address value{};
 };
 
 // A rule's header has a route's layout.
 void add_by_netlink(long fd, uint16_t type, const auto& fixed, std::initializer_list<Attribute> attributes) {
   struct {
     nlmsghdr header;
-    char rest[sizeof fixed + 2 * sizeof(Attribute)];
+    char rest[sizeof fixed + 3 * sizeof(Attribute)];
   } request{{NLMSG_LENGTH(0), type, NLM_F_REQUEST | NLM_F_CREATE | NLM_F_ACK}};
   const auto append = [&](const void* bytes, uint32_t count) {
     memcpy(request.rest + request.header.nlmsg_len - sizeof request.header, bytes, count);
@@ -107,13 +114,23 @@ void add_ipv6_address(long fd, NicId nic) {
       {Attribute::address(IFA_LOCAL, nic_ipv6_address(nic))});
 }
 
-// A packet leaves by the NIC that has its source address, as on a server with source routing.
+// A packet leaves by the NIC that has its source address, as on a server with source routing. Within that
+// NIC's own subnet it goes by the main table, which programs change, and which Linux fills again when a link
+// comes up.
 void route_by_source(long fd, NicId nic, uint32_t source) {
   constexpr uint32_t kFirstTable = 100, kRulePriority = 1000;
   const HostConfig& config = link::port().config;
   const uint8_t table = kFirstTable + index_of(nic), family = family_of(source);
   const uint32_t interface = find_interface(fd, nic);
+  const uint8_t source_bits = family == AF_INET6 ? 128 : 32;
   const auto add_subnet = [&](const Subnet& subnet) {
+    if (family == AF_INET6 ? subnet.address == ipv6_subnet(index_of(nic)) : subnet.contains(source)) {
+      add_by_netlink(fd, RTM_NEWRULE,
+                     rtmsg{family, subnet.prefix_bits, source_bits, 0, RT_TABLE_MAIN, 0, 0, FR_ACT_TO_TBL},
+                     {Attribute::address(FRA_SRC, source),
+                      Attribute::address(FRA_DST, subnet.address),
+                      {FRA_PRIORITY, kRulePriority}});
+    }
     add_by_netlink(fd, RTM_NEWROUTE,
                    rtmsg{family, subnet.prefix_bits, 0, 0, table, RTPROT_BOOT, RT_SCOPE_LINK, RTN_UNICAST},
                    {Attribute::address(RTA_DST, subnet.address), {RTA_OIF, interface}});
@@ -128,7 +145,10 @@ void route_by_source(long fd, NicId nic, uint32_t source) {
       add_subnet(subnet_of(nic_of(config.id, index)));
     }
   }
-  const uint8_t source_bits = family == AF_INET6 ? 128 : 32;
+  if (family == AF_INET6) {  // IPv4 needs no route to take any address to be on a named device's link
+    add_by_netlink(fd, RTM_NEWRULE, rtmsg{family, 0, 0, 0, table, 0, 0, FR_ACT_TO_TBL},
+                   {Attribute::interface(FRA_OIFNAME, nic), {FRA_PRIORITY, kRulePriority - 1}});
+  }
   for (const uint8_t action : {FR_ACT_TO_TBL, FR_ACT_UNREACHABLE}) {
     add_by_netlink(
         fd, RTM_NEWRULE,

@@ -142,6 +142,10 @@ class LinuxSocket final : public File {
     }
     auto* accepted = new LinuxSocket(static_cast<int>(fd), program_tos_, orders_writes_);
     accepted->asked_tos_ = asked_tos_;
+    if (program_tos_ != 0) {  // SCTP's does not inherit it
+      accepted->write_tos(SOL_IP, asked_tos_[0]);
+      if (link::port().config.has_ipv6) accepted->write_tos(SOL_IPV6, asked_tos_[1]);
+    }
     accepted->flags |= new_flags & SOCK_NONBLOCK;
     return descriptors().install_aside(accepted, new_flags & SOCK_CLOEXEC, new_fd);
   }
