@@ -10,6 +10,12 @@ uint16_t fold(uint64_t sum) {
   return sum;
 }
 
+// Without what follows the packet in its frame.
+uint32_t unpadded(const uint8_t* packet, uint32_t bytes) {
+  const auto& ip = header_at<IpHeader>(packet);
+  return ip.fits(bytes) ? uint32_t{ip.total_bytes} : bytes;
+}
+
 }  // namespace
 
 // The sum is the same in either byte order, so most of it is taken in the machine's.
@@ -35,6 +41,13 @@ uint16_t internet_checksum(const uint8_t* bytes, uint32_t count, uint64_t sum) {
   return ~fold(sum);
 }
 
+bool has_wrong_ip_checksum(const IpHeader& written, const uint8_t* packet) {
+  if (written.is_ipv6() || written.checksum == 0) return false;
+  const uint16_t of_options =
+      ~internet_checksum(packet + sizeof written, written.header_bytes() - sizeof written);
+  return internet_checksum(reinterpret_cast<const uint8_t*>(&written), sizeof written, of_options) != 0;
+}
+
 uint64_t pseudo_header_sum(const uint8_t* packet, uint32_t body_bytes) {
   const auto& header = header_at<LinkIpv6Header>(packet);
   const uint64_t sum = uint64_t{header.ip.protocol} + body_bytes;
@@ -52,6 +65,7 @@ uint16_t body_checksum(const uint8_t* packet, uint32_t bytes) {
 }
 
 bool has_wrong_checksum(const uint8_t* packet, uint32_t bytes) {
+  bytes = unpadded(packet, bytes);
   if (!has_own_checksum(packet, bytes)) return false;
   const auto& ip = header_at<IpHeader>(packet);
   const uint8_t* body = packet + ip.header_bytes();
@@ -62,6 +76,7 @@ bool has_wrong_checksum(const uint8_t* packet, uint32_t bytes) {
 }
 
 void finish_transport_checksum(uint8_t* packet, uint32_t bytes) {
+  bytes = unpadded(packet, bytes);
   if (!leaves_checksum(packet, bytes)) return;
   const auto& ip = header_at<IpHeader>(packet);
   const uint32_t body_bytes = bytes - ip.header_bytes();

@@ -78,6 +78,8 @@ struct [[gnu::may_alias]] IpHeader {
     return version_and_words >> 5 == kPlain >> 5 && header_bytes() >= sizeof *this &&
            header_bytes() <= total_bytes && total_bytes <= bytes;
   }
+  // What a link carries of a frame's body that fits: all, but for what only pads it to Ethernet's least.
+  uint32_t carried_of(uint32_t bytes) const { return bytes <= 46 ? uint32_t{total_bytes} : bytes; }
   bool is_fragment() const { return fragment & (kMoreFragments | kOffsetMask); }
   uint32_t fragment_offset() const { return (fragment & kOffsetMask) * 8; }
 };
@@ -143,6 +145,10 @@ const Header& header_at(const uint8_t* bytes) {
 
 // The Internet checksum of RFC 1071. It is zero over bytes that hold their own correct checksum.
 uint16_t internet_checksum(const uint8_t* bytes, uint32_t count, uint64_t sum = 0);
+
+// Of a header that a program has written for the link, and the packet that has its options. Zero is left to
+// the NIC.
+bool has_wrong_ip_checksum(const IpHeader& written, const uint8_t* packet);
 
 // Where the checksum lies in a whole TCP segment or UDP datagram, from the IP header's start. Otherwise 0.
 inline uint32_t checksum_place(const IpHeader& ip, uint32_t bytes) {

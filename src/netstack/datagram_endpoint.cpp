@@ -108,10 +108,14 @@ void DatagramEndpoint::on_room() {
   SendOptions options{this, dispatch.not_before, dispatch.stamps.software || dispatch.stamps.hardware};
   if (is_paced() && !ip_.is_instant(draft, this)) {
     // As under `fq`, the gap follows the packet's real departure, so no burst makes up for a pause.
-    options.not_before = ip_.nic().awake_from(std::max(options.not_before, next_paced_));
-    const Duration gap(draft.bytes * 1'000'000'000'000 / pacing_bytes_per_second);
-    next_paced_ = std::min(std::max(options.not_before, ip_.now()) + gap, kNever);
+    const VirtualTime due = ip_.nic().awake_from(std::max({options.not_before, next_paced_, ip_.now()}));
+    next_paced_ = std::min(due + Duration(draft.bytes * 1'000'000'000'000 / pacing_bytes_per_second), kNever);
+    if (due > std::max(ip_.now(), options.not_before))  // and pays its tx_delay from then
+      paced_until_ = ip_.nic().egress_of(*this).delayed(due, paced_until_);
+    has_paced_ = true;
   }
+  if (has_paced_)
+    options.not_before = std::max(options.not_before, paced_until_);  // even if that has been lifted
   if (dispatch.stamps.any()) stamp(draft, dispatch.stamps);
   ip_.send(draft, options);
 }
@@ -189,6 +193,7 @@ void DatagramEndpoint::report_stamp(Report stamp, uint32_t kind_of_stamp, bool h
 }
 
 [[gnu::noinline]] bool DatagramEndpoint::enqueue_copy(const Inbound& packet, Datagram marks, bool whole) {
+  if (ring && !ring->promises_room()) return false;
   marks.bytes = packet.bytes;
   marks.is_late = ip_.drawn_delay != Duration{};
   auto* copy = static_cast<uint8_t*>(ip_.arena().allocate(marks.held_bytes()));

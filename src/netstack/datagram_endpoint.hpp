@@ -70,6 +70,16 @@ struct Dispatch {
   VirtualTime not_before = kTimeZero;
 };
 
+// Where a packet socket's packets go on to, just after they have come.
+class ReceiveRing {
+ public:
+  // For one more than the socket holds. Otherwise the ring counts a drop.
+  virtual bool promises_room() = 0;
+
+ protected:
+  ~ReceiveRing() = default;
+};
+
 class DatagramEndpoint final : public Endpoint, public Binding, public SocketSettings {
  public:
   enum class Kind : uint8_t { kUdp, kPing, kRaw, kPacket };
@@ -136,7 +146,7 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
   void send(const Draft& draft, const Dispatch& dispatch) {
     egress = dispatch.egress;
     ip_.note_datagram(draft);
-    if (pacing_bytes_per_second != kUnpaced || dispatch.stamps.any()) [[unlikely]]
+    if (pacing_bytes_per_second != kUnpaced || has_paced_ || dispatch.stamps.any()) [[unlikely]]
       return send_with_extras(draft, dispatch);
     ip_.send(draft, {this, dispatch.not_before});
   }
@@ -232,11 +242,13 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
   uint16_t borrowed_ = 0;      // how many of the queue's datagrams are
   uint8_t last_priority_ = 0;  // of the latest send, which poll() takes for the next one's
   bool tells_of_departures_ = false;
+  bool has_paced_ = false;
   Address chosen_;  // what bind() named; disconnect() keeps that much
 
   nic::Backlog backlogs_[nic::kNicPriorities];
   Datagrams& layer_;
   VirtualTime next_paced_ = kTimeZero;
+  VirtualTime paced_until_ = kTimeZero;  // when the last that was held back joins the NIC's queue
   Ring<Report> reports_;
   Ring<PendingStamp> pending_stamps_;
 
@@ -246,7 +258,8 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
   int checksum_offset = -1;               // IPV6_CHECKSUM: where a raw socket's packets have one
   bool header_included = false;           // a raw socket's program writes the IP header
   bool is_nic_queue = false;              // a packet socket gets its packets from NicQueues, and no copies
-  uint16_t ether_type = 0;                // what a packet socket listens for
+  ReceiveRing* ring = nullptr;
+  uint16_t ether_type = 0;  // what a packet socket listens for
 };
 
 }  // namespace slowlight::netstack

@@ -38,7 +38,6 @@ Stack::Stack(nic::Nic& nic)
   if (packet.bytes < sizeof(IpHeader) || !packet.ip().fits(packet.bytes) ||
       !ip_.is_local(packet.ip().destination))
     return settle(packet, arrival, {DropReason::kBadPacket});
-  packet.bytes = packet.ip().total_bytes;
   settle(packet, arrival, {driver_ ? driver_->receive(packet, arrival.nic) : DropReason::kPortClosed});
 }
 

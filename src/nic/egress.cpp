@@ -172,12 +172,14 @@ bool Egress::is_later(const Held& first, const Held& second) {
   return std::tie(first.until, first.order) > std::tie(second.until, second.order);
 }
 
+VirtualTime Egress::delayed(VirtualTime time, VirtualTime& last_ready) {
+  if (tx_delay_max_ == Duration{}) return time;
+  time += context_.port.config.net.tx_delay;
+  return nic_.draws() ? time + nic_.draws()->tx_delay(time, last_ready) : time;
+}
+
 [[gnu::noinline]] void Egress::hold(const Outbound& packet, VirtualTime not_before) {
-  VirtualTime ready = context_.now();
-  if (tx_delay_max_ != Duration{}) {
-    ready += context_.port.config.net.tx_delay;
-    if (Draws* draws = nic_.draws()) ready += draws->tx_delay(ready, last_ready_);
-  }
+  const VirtualTime ready = delayed(context_.now(), last_ready_);
   const bool counted = not_before <= ready;
   if (counted) count(packet);
   held_.push_back({std::max(ready, not_before), holds_++, packet, counted});

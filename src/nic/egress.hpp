@@ -98,6 +98,10 @@ class Egress {
   // For a sender that is going away. Its packets still leave.
   void forget(Sender& sender);
 
+  // When a packet that is let go at this time joins its queue. Those of one sender must be asked for in
+  // order.
+  VirtualTime delayed(VirtualTime time, VirtualTime& last_ready);
+
   bool holds_unsent() const { return occupied_ != 0 || !held_.empty(); }
 
   // See Nic::mute().
@@ -106,7 +110,8 @@ class Egress {
 
   // From now on it starts no packet of these priorities.
   void pause(uint8_t priorities) {
-    paused_ = priorities;
+    const bool holds_driver = priorities != 0 && context_.port.config.nic_owner == NicOwner::kDpdk;
+    paused_ = priorities | holds_driver << kDriversPriority;
     schedule();
   }
 

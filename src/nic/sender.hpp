@@ -10,6 +10,10 @@ using namespace contract;
 
 inline constexpr uint32_t kNicPriorities = 8;
 
+// A card that DPDK drives has one traffic class. So all its frames wait here, and a pause of any priority
+// holds them.
+inline constexpr uint8_t kDriversPriority = 0;
+
 // The packets of one sender that wait at one of the NIC's priorities. Only Egress looks inside.
 struct Backlog {
   static constexpr uint32_t kNoSlot = ~0U;

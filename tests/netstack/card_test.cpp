@@ -211,6 +211,37 @@ TEST(Card, a_pause_holds_packets_in_the_ring_and_then_they_leave_back_to_back) {
   EXPECT_EQ(sender.at<Tx>(kSendRing, 61).type(), Tx::kDone);
 }
 
+TEST(Card, a_ring_keeps_its_order_and_a_pause_of_any_priority_holds_it) {
+  Driven sender(HostId{0});
+  sender.will_receive(sender.now(), {}, 1 << 7);
+  sender.will_receive(sender.now() + 1ms, {}, 0);
+  sender.run_until(sender.now() + 1us);
+  std::vector<int> written, sent;
+  for (int i = 0; i < 8; ++i) {
+    PacketBytes packet = unsummed(kProtocolUdp, 1212);
+    written.push_back(header_at<IpHeader>(packet.data()).tos = i % 4 == 3 ? 0xe0 : 0);
+    sender.send(packet);
+  }
+  sender.run_until(sender.now() + 500us);
+  EXPECT_TRUE(sender.take_sent().empty());
+  sender.run_until(sender.now() + 1ms);
+  for (const Sent& packet : sender.take_sent()) sent.push_back(packet.ip().tos);
+  EXPECT_EQ(sent, written);
+}
+
+TEST(Card, what_follows_the_packet_in_a_frame_crosses_the_link_too) {
+  Driven sender(HostId{0}), receiver(HostId{1});
+  PacketBytes frame = unsummed(kProtocolUdp, 100);
+  frame.resize(1500, 7);
+  sender.send(frame, Tx::kIpChecksum | Tx::kUdpChecksum);
+  sender.pass_to(receiver);
+  auto [got, status] = receiver.received().at(0);
+  ASSERT_EQ(got.size(), 1500);
+  EXPECT_TRUE(std::equal(got.begin() + 28, got.end(), frame.begin() + 28));
+  got.resize(100);
+  EXPECT_TRUE(has_right_ip_sum(got) && has_right_body_sum(got) && !(status & Rx::kBadBodyChecksum));
+}
+
 TEST(Card, a_packet_that_finds_too_few_buffers_is_a_drop_of_the_run) {
   Driven sender(HostId{0}), receiver(HostId{1});
   receiver.card.store(kReceiveTails, 3);

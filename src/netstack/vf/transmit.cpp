@@ -131,7 +131,7 @@ std::string_view Card::send_segments(TransmitQueue& queue, std::span<uint8_t> pa
 std::string_view Card::send_packet(TransmitQueue& queue, std::span<uint8_t> packet, uint32_t command) {
   auto& header = header_at<IpHeader>(packet.data());
   if (!header.fits(packet.size())) return "DPDK's port: a frame with no packet in it";
-  const uint32_t bytes = header.total_bytes,
+  const uint32_t bytes = header.carried_of(packet.size()),
                  destination = header.is_ipv6() ? uint32_t{header.destination} : as_ipv4(header.destination);
   if (bytes > ip_.link_mtu()) return "DPDK's port: a frame beyond the network's MTU";
   if (ip_.is_local(destination) ||
@@ -143,7 +143,7 @@ std::string_view Card::send_packet(TransmitQueue& queue, std::span<uint8_t> pack
                         internet_checksum(packet.data(), header.header_bytes()) == 0;
   header.checksum = IpHeader::kAsSent;
   if (const uint32_t asked = command & Descriptor::kAnyChecksum) {
-    const uint32_t place = checksum_place(header, bytes);
+    const uint32_t place = checksum_place(header, header.total_bytes);
     if (place == 0 ||
         asked != (header.protocol == kProtocolTcp ? Descriptor::kTcpChecksum : Descriptor::kUdpChecksum))
       return "DPDK's port: checksum offload for anything but whole TCP and UDP packets";
@@ -155,8 +155,7 @@ std::string_view Card::send_packet(TransmitQueue& queue, std::span<uint8_t> pack
 
   const Draft draft = ip_.draft_copy(destination, packet.data(), bytes);
   ip_.note_datagram(draft);
-  const uint8_t priority = tos_priority(header.tos);
-  ip_.nic().egress(index_).send({&queue, draft.buffer, static_cast<uint16_t>(bytes), priority});
+  ip_.nic().egress(index_).send({&queue, draft.buffer, static_cast<uint16_t>(bytes), nic::kDriversPriority});
   ++counts_.sent;
   counts_.sent_bytes += sizeof(EthernetHeader) + packet.size();
   return {};

@@ -3,6 +3,8 @@ import json
 import shutil
 from pathlib import Path
 
+import pytest
+
 from harness import TEST_GUESTS, experiment, fat_tree, program, slowlight
 
 
@@ -139,3 +141,28 @@ except OSError as error: print(error.strerror)
 mapped(fd, 100); state()
 os.close(fd); state()""", host={"huge_pages": 700})
     assert output.text(0) == "100 1024\nCannot allocate memory\n0 1024\n100 1024\n"
+
+
+@pytest.mark.parametrize("send", [
+    "Queue().send(frames)",
+    "for each in frames: socket.socket(socket.AF_PACKET, socket.SOCK_RAW).sendto(each, ('eth0', 0))"],
+    ids=["ring", "call"])
+def test_a_frames_trailer_takes_its_time_and_a_wrong_ip_checksum_stays_wrong(lab, send):
+    output = run(lab, f"""sleep(1); frames = [frame(1) + bytes(1112)] * 3
+frames.append(frames[0][:24] + b"xx" + frames[0][26:])\n{send}\nsleep(1)""",
+                 "q = Queue(); sleep(2); times, packets = zip(*q.received())\n"
+                 "print({*map(len, packets)}, times[2] - times[1],"
+                 " [int.from_bytes(packet[:20], 'big') % 0xffff == 0 for packet in packets])",
+                 topology=fat_tree(rate="1Gbps"))
+    assert output.text(1) == "{1212} 10000 [True, True, True, False]\n"
+
+
+def test_a_full_ring_beside_the_stack_drops_too(lab):
+    sender = ("sleep(1); end = socket.socket(type=socket.SOCK_DGRAM)\n"
+              "for _ in range(100): end.sendto(bytes(1000), ('198.18.0.2', 9))\nsleep(1)")
+    reader = """end = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x800))
+end.setsockopt(SOL_PACKET, VERSION, 1)
+end.setsockopt(SOL_PACKET, RX_RING, struct.pack("4I", 4096, 4, 2048, 8))
+sleep(2); print(*struct.unpack("II", end.getsockopt(SOL_PACKET, 6, 8)))"""
+    output = run(lab, sender, reader, host={"nic_owner": "stack"})
+    assert output.text(1) == "100 92\n" and output.summary["counters"]["drops_socket_full"] == 92

@@ -164,27 +164,31 @@ long DatagramSocket::take_header(Outgoing& message, bool is_ipv6, OwnHeader& hea
   return header.adopt(is_ipv6, bytes) ? 0 : -EINVAL;
 }
 
-long DatagramSocket::route_packet(OwnHeader& header, Dispatch& dispatch, bool by_loopback) const {
+long DatagramSocket::route_packet(OwnHeader& header, uint32_t bytes, Dispatch& dispatch,
+                                  bool by_loopback) const {
   const Ip& ip = endpoint_.ip();
   const uint32_t destination = header.destination(), next_hop = by_loopback ? kLoopbackAddress : destination;
   if (const long error = ip.check_route(0, next_hop)) return explain_route(next_hop, error);
   if (header.ip().is_ipv6() && by_loopback && !ip.is_local(destination)) return -ENETUNREACH;
-  if (header.ip().total_bytes > ip.mtu_to(destination)) return -EMSGSIZE;
+  if (bytes > ip.mtu_to(destination)) return -EMSGSIZE;
   dispatch.envelope.destination = next_hop;
   if (by_loopback) dispatch.egress = 0;
   dispatch.envelope.tos = header.ip().tos = with_priority(header.ip().tos);
   return 0;
 }
 
-long DatagramSocket::send_packet(OwnHeader& header, Outgoing& message, Dispatch& dispatch, bool by_loopback) {
-  const uint32_t bytes = header.ip().total_bytes;
-  if (const long error = route_packet(header, dispatch, by_loopback)) return error;
+long DatagramSocket::send_packet(OwnHeader& header, uint32_t bytes, Outgoing& message, Dispatch& dispatch,
+                                 bool by_loopback) {
+  const IpHeader given = header.ip();
+  if (const long error = route_packet(header, bytes, dispatch, by_loopback)) return error;
   if (const long error = await_room(dispatch, message.flags)) return error;
   charge_packets(1, 0, bytes);
   const Draft draft = endpoint_.ip().draft(dispatch.envelope.destination, bytes);
   header.ip().checksum = 0;  // see IpHeader
   const uint32_t written = header.write_to(draft.packet);
   if (!fill(draft, draft.packet + written, message, bytes - written)) return -EFAULT;
+  if (domain == AF_PACKET && has_wrong_ip_checksum(given, draft.packet))  // Linux fills in a raw socket's
+    header_at<IpHeader>(draft.packet).checksum = IpHeader::kDamaged;
   endpoint_.send(draft, dispatch);
   return finish_send(bytes);
 }

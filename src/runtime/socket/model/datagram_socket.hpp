@@ -61,11 +61,12 @@ class DatagramSocket : public InetSocket {
   // Takes such a header from the message. Returns 0, -EFAULT, or -EINVAL if there is none.
   static long take_header(Outgoing& message, bool is_ipv6, OwnHeader& header);
 
-  // Sends a packet whose header the program wrote; the message holds the rest. With `by_loopback` it stays on
-  // this host whatever the header says.
-  long send_packet(OwnHeader& header, Outgoing& message, Dispatch& dispatch, bool by_loopback);
+  // Sends so many bytes, whose header the program wrote; the message holds the rest. With `by_loopback` it
+  // stays on this host whatever the header says.
+  long send_packet(OwnHeader& header, uint32_t bytes, Outgoing& message, Dispatch& dispatch,
+                   bool by_loopback);
   // Its first step. Returns 0 or an error.
-  long route_packet(OwnHeader& header, Dispatch& dispatch, bool by_loopback) const;
+  long route_packet(OwnHeader& header, uint32_t bytes, Dispatch& dispatch, bool by_loopback) const;
 
   // Decides whether a packet of this size may be fragmented. Returns 0 or -EMSGSIZE.
   long check_size(Dispatch& dispatch, size_t ip_bytes) {

@@ -32,7 +32,9 @@ class RingMemory {
 
 class PacketRing : public RingMemory {
  public:
-  bool has_room() const { return frame(next_).tp_status == TP_STATUS_KERNEL; }
+  bool has_room(uint32_t after = 0) const {
+    return after < frames() && frame((next_ + after) % frames()).tp_status == TP_STATUS_KERNEL;
+  }
   // Returns the frame's room for the packet, which the caller fills; nothing if the reader still has that
   // frame.
   std::optional<std::span<uint8_t>> add(VirtualTime time, const sockaddr_ll& sender,

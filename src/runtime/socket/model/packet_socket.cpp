@@ -37,15 +37,7 @@ NicQueues& nic_queues() {
   return static_cast<NicQueues&>(*stack().driver());
 }
 
-// A frame of the transmit ring, checked.
-struct RingFrame {
-  std::span<const uint8_t> packet;
-  bool is_arp;
-  OwnHeader header;
-  Dispatch dispatch;
-};
-
-class PacketSocket final : public DatagramSocket, private Waiter, private NicQueue {
+class PacketSocket final : public DatagramSocket, private Waiter, private NicQueue, private ReceiveRing {
  public:
   PacketSocket(int type, uint16_t protocol)
       : DatagramSocket(AF_PACKET, type, protocol, DatagramEndpoint::Kind::kPacket),
@@ -156,7 +148,7 @@ class PacketSocket final : public DatagramSocket, private Waiter, private NicQue
     uint16_t unused = 0;
     if (const long error = read_control(message.control, dispatch, unused)) return error;
     if (interface >= kEthernetIndex) dispatch.egress = interface - kEthernetIndex;
-    return send_packet(header, message, dispatch, interface == kLoopbackIndex);
+    return send_packet(header, header.ip().carried_of(bytes), message, dispatch, interface == kLoopbackIndex);
   }
 
   long send_arp(Outgoing& message) {
@@ -205,7 +197,8 @@ class PacketSocket final : public DatagramSocket, private Waiter, private NicQue
       return refuse_empty_frame(is_ipv6);
     if (frame.header.is_solicitation()) return 0;
     if (endpoint_.interface >= kEthernetIndex) frame.dispatch.egress = endpoint_.interface - kEthernetIndex;
-    const long error = route_packet(frame.header, frame.dispatch, endpoint_.interface == kLoopbackIndex);
+    const long error =
+        route_packet(frame.header, frame.bytes(), frame.dispatch, endpoint_.interface == kLoopbackIndex);
     if (error == -EMSGSIZE) return refuse_frame("frame beyond the MTU in a transmit ring", error);
     return error == 0 ? 0 : refuse_frame("frame for no host's address in a transmit ring", error);
   }
@@ -228,11 +221,13 @@ class PacketSocket final : public DatagramSocket, private Waiter, private NicQue
       return true;
     }
     if (!endpoint_.can_send(frame.dispatch)) return false;
-    const Draft draft = endpoint_.ip().draft_copy(frame.dispatch.envelope.destination, frame.packet.data(),
-                                                  frame.header.ip().total_bytes);
+    const Draft draft =
+        endpoint_.ip().draft_copy(frame.dispatch.envelope.destination, frame.packet.data(), frame.bytes());
     frame.header.write_to(draft.packet);
     // The program has asked for no offload, and may keep anything where TCP's checksum would be.
-    header_at<IpHeader>(draft.packet).checksum = IpHeader::kAsSent;
+    const bool is_damaged = !frame.header.ip().is_ipv6() &&
+                            has_wrong_ip_checksum(header_at<IpHeader>(frame.packet.data()), draft.packet);
+    header_at<IpHeader>(draft.packet).checksum = is_damaged ? IpHeader::kDamaged : IpHeader::kAsSent;
     endpoint_.send(draft, frame.dispatch);
     return true;
   }
@@ -246,6 +241,14 @@ class PacketSocket final : public DatagramSocket, private Waiter, private NicQue
     }
     if (has_freed) notify(POLLOUT);
     if (transmit_ring_.has_handed()) while_sending_ = FileRef(this);
+  }
+
+  // What the socket holds is about to move to the ring.
+  bool promises_room() override {
+    if (ring_.has_room(endpoint_.queue().size())) return true;
+    ++counts_.tp_packets;
+    ++counts_.tp_drops;
+    return false;
   }
 
   bool has_room() const override { return ring_.has_room(); }
@@ -293,6 +296,7 @@ class PacketSocket final : public DatagramSocket, private Waiter, private NicQue
       case PACKET_RX_RING:
         if (const long error = make_ring(ring_, value)) return error;
         while (!endpoint_.queue().empty()) endpoint_.pop();  // as in Linux
+        if (ring_.exists()) endpoint_.ring = this;
         return 0;
       case PACKET_TX_RING:
         return rings_own_nics() ? make_ring(transmit_ring_, value) : refuse_without_owner();

@@ -113,7 +113,7 @@ class RawSocket final : public DatagramSocket {
       note_unsupported("packet for this host by way of another");
       return -ENETUNREACH;
     }
-    return send_packet(header, message, dispatch, by_loopback);
+    return send_packet(header, header.ip().total_bytes, message, dispatch, by_loopback);
   }
 };
 

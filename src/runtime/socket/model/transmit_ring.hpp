@@ -3,9 +3,20 @@
 // further call. Linux would leave them for the next call, though DPDK has counted them as sent.
 #pragma once
 
+#include "netstack/datagram_endpoint.hpp"
 #include "runtime/socket/model/packet_ring.hpp"
 
 namespace slowlight::runtime {
+
+// A frame of the transmit ring, checked.
+struct RingFrame {
+  uint32_t bytes() const { return header.ip().carried_of(packet.size()); }
+
+  std::span<const uint8_t> packet;
+  bool is_arp;
+  contract::OwnHeader header;
+  netstack::Dispatch dispatch;
+};
 
 class TransmitRing : public RingMemory {
  public:
