@@ -45,6 +45,7 @@ class Connection {
   Connection(const Connection&) = delete;
   ~Connection();
 
+  uint32_t peer_address() const { return ends_.peer_address; }
   void send(const Flow& flow);
   void expect(const Flow& flow);
 

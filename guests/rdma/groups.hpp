@@ -12,8 +12,6 @@ namespace guest {
 
 class Groups {
  public:
-  static constexpr uint32_t kCount = 8;
-
   // Nobody has divided a list that is not {flows}, so there the priority has to tell players apart.
   Groups(const Settings& settings, uint32_t priority)
       : of_the_rest_(std::string_view(settings.flows_path).starts_with("/slowlight/") ? 0 : priority) {
@@ -26,7 +24,7 @@ class Groups {
 
   uint32_t of(const FlowList& list, const Flow& flow) const {
     const auto found = by_class_.empty() ? by_class_.end() : by_class_.find(list.class_of(flow));
-    return found != by_class_.end() ? found->second % kCount : of_the_rest_;
+    return found != by_class_.end() ? found->second : of_the_rest_;
   }
 
  private:

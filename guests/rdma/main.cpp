@@ -89,13 +89,21 @@ class RdmaPlayer {
 
   uint32_t group_of(const Flow& flow) const { return groups_.of(player_.list(), flow); }
 
-  // The group tells apart the shared connections of a host's players, among up to 32,768 hosts.
+  // A group's bits fill a host's number from the top, and so tell apart the shared connections of a host's
+  // players.
+  uint32_t group_bits(const Flow& flow) const {
+    uint32_t bits = 0;
+    for (uint32_t left = group_of(flow), bit = 1 << kHostBits; left != 0; left >>= 1)
+      bits |= (left & 1) * (bit >>= 1);
+    return bits;
+  }
+
   End end_of(const Flow& flow, bool sends) const {
     constexpr uint32_t kSending = 1 << 22;
     const uint32_t peer =
         sends ? kSending | flow.dst_nic << kHostBits | flow.dst : flow.src_nic << kHostBits | flow.src;
     const uint32_t number =
-        has_own_connection(flow) ? own_number(flow.id) : kShared | (peer ^ group_of(flow) << (kHostBits - 3));
+        has_own_connection(flow) ? own_number(flow.id) : kShared | (peer ^ group_bits(flow));
     return (sends ? flow.src_nic : flow.dst_nic) << 24 | number;
   }
   static uint32_t number_of(End end) { return end % (1 << 24); }
@@ -120,9 +128,14 @@ class RdmaPlayer {
     }
     Device& device = *devices_[end >> 24];
     const uint32_t group = group_of(flow);
-    if (!std::exchange(has_key_[device.nic][group], true))
+    if (!messages_.are_fresh && keys_.emplace(device.nic, group).second)
       device.register_memory(messages_.untouched, Messages::untouched_key(group));
-    return connections_.try_emplace(end, device, messages_, ends, options_, group).first->second;
+    Connection& connection =
+        connections_.try_emplace(end, device, messages_, ends, options_, group).first->second;
+    if (connection.peer_address() != ends.peer_address)
+      die("flow %u needs the queue pair of another peer; so many hosts allow fewer entries with `classes`",
+          flow.id);
+    return connection;
   }
 
   void start(const Flow& flow) {
@@ -254,8 +267,8 @@ class RdmaPlayer {
   FlowPlayer player_;
   const Groups groups_;
   Messages messages_;
-  bool has_key_[kNicsMax][Groups::kCount] = {};
-  std::optional<Flow> foreseen_;  // the first that has no connection yet
+  std::set<std::pair<uint32_t, uint32_t>> keys_;  // of untouched memory, by NIC and group
+  std::optional<Flow> foreseen_;                  // the first that has no connection yet
   FlowList::Cursor later_ = player_.list().begin();
   std::array<std::unique_ptr<Device>, kNicsMax> devices_;
   std::vector<Device*> in_use_;

@@ -108,6 +108,16 @@ def test_rdma_players_of_unlike_priorities_finish_their_flows(lab, players):
     assert [float(flow["slowdown"]) < 99 for flow in output.table("flows.csv")] == [True] * 12
 
 
+def test_a_host_may_have_many_rdma_players(lab):
+    rows = ["flow,src,dst,bytes,start_ns,class,after"]
+    for job in range(11):
+        rows += [f"{2 * job},0,1,9000,500000,j{job},", f"{2 * job + 1},0,1,9000,0,j{job},{2 * job}"]
+    (lab.inputs / "flows.csv").write_text("\n".join(rows) + "\n")
+    players = [player("0-1", classes=[f"j{job}"]) for job in range(10)] + [player("0-1")]
+    output = lab.run(experiment(*players, host={"rdma": {}}, stop="20ms", traffic={"file": "flows.csv"}))
+    assert output.summary["reason"] == "every flow finished"
+
+
 def test_rdma_players_that_disagree_on_their_messages_fail_the_run(lab):
     (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n0,1,20000,500000\n")
     output = lab.run(experiment(player(0), player(1, "--message", 4096), host={"rdma": {}},

@@ -82,11 +82,11 @@ def test_a_flow_may_wait_for_another_programs(lab):
 
 
 @pytest.mark.parametrize("payload", ["reused", "fresh"])
-def test_rdma_players_share_a_host_if_their_priorities_differ(lab, payload):
+def test_rdma_players_share_a_host_whatever_their_priorities(lab, payload):
     def beside(priority):
         second = player("rdma", "--priority", priority, classes=["far", "all_gather"])
         return {**mixed(player("rdma"), second, ring_all_reduce={"size": "80kB"}, all_gather={"size": "80kB"},
                         payload=payload), "host": {"rdma": {}}, "topology": fat_tree(1, 2, 4)}
 
     assert lab.run(beside(3)).summary["reason"] == "every flow finished"
-    assert "its own --priority" in lab.run(beside(0), status=1).process.stderr
+    assert lab.run(beside(0)).summary["reason"] == "every flow finished"
