@@ -4,6 +4,8 @@
 
 #include "law_path.h"
 
+#define LAW_HAS_HOOKS
+
 #ifndef LAW_FLAT  // the program's own build has all that a packet's hooks call compiled into them
 #define LAW_FLAT
 #endif
@@ -18,7 +20,7 @@ static void law_setup(struct nic_device* d) {
       (law.delivery == LAW_SELECTIVE ? sizeof(struct law_any_order) + SR_BLOCKS_MIN * sizeof(struct sr_block)
                                      : sizeof(struct law_in_order));
   d->extended = d->data_words = law.delivery != LAW_ROCE;
-  d->is_law = true;  // delete this from a copy that changes these hooks, or the NIC goes on playing ours
+  d->is_law = true;  // delete this from a copy that changes these functions, or the NIC goes on playing ours
   d->needs_ecn = law.needs_ecn;
   d->wants_ecn = law.delivery == LAW_ROCE && law.cnp;
   if (law.telemetry_hops == 0) return;

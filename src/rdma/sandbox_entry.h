@@ -9,6 +9,11 @@ void nic_call_hook(uint32_t hook, struct nic_device* d, struct nic_connection* c
   if (hook == 0) nic_seed_draws(d->seed);
   if (hook == 0) nic_construct();
   if (hook == 0 && t->setup) t->setup(d);
+#ifdef LAW_HAS_HOOKS  // the NIC stands in only for the law's own
+  if (hook == 0 && (t->posted != law_plan || t->transmit != law_transmit || t->receive != law_receive ||
+                    t->timer != law_timer || t->device_timer))
+    d->is_law = false;
+#endif
   if (hook == 1 && t->start) t->start(d);
   if (hook == 2 && t->device_timer) t->device_timer(d);
   if (hook == 3 && t->open) t->open(d, c);

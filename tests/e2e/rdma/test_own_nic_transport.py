@@ -95,3 +95,21 @@ def test_gdb_stops_inside_it_and_at_its_bug(lab):
     commands = "break on_ack if acks == 7\ncontinue\nprint e->flow->window\ncontinue\n"
     text = slowlight("replay", output.path, "--host", 1, "--gdb", input=commands).stdout
     assert re.search(r"on_ack .*mine.c:9.*= 8\n.*SIGFPE.*mine.c:11", text, re.S), text
+
+
+def test_hooks_that_wrap_a_laws_see_every_packet(lab):
+    source = """#define transport inner
+#include "slowlight_law.h"
+#undef transport
+static void on_open(const struct law_event* e) { e->flow->rate = 50e9; }
+static const struct law law = {.delivery = LAW_ROCE, .open = on_open};
+static void transmit(struct nic_device* d, struct nic_connection* c) {
+  nic_log("data", 1), law_transmit(d, c);
+}
+const struct nic_transport transport = {.setup = law_setup, .start = law_start, .open = law_open,
+  .close = law_close, .posted = law_plan, .transmit = transmit, .receive = law_receive, .timer = law_timer};
+"""
+    (lab.inputs / "mine.c").write_text(source)
+    settings = playing(lab, [(0, 1, 4_096_000)], "dcqcn")
+    output = lab.run({**settings, "host": {"rdma": {"transport": "./mine.c"}}})
+    assert output.text(0, "nic-series.csv").count(",data,") == 1000
