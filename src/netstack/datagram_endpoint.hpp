@@ -168,6 +168,7 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
   bool enqueue_copy(const Inbound& packet, Datagram marks = {}, bool whole = false);
 
   const Ring<Datagram>& queue() const { return queue_; }
+  uint32_t queued_bytes() const { return queued_bytes_; }
 
   void pop() {
     const Datagram& datagram = queue_.front();

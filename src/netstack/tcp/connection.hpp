@@ -126,6 +126,7 @@ class Connection final : public Endpoint,
   // ---- For its socket ----
 
   void adopt(Observer& observer) { observer_ = &observer; }
+  bool has_socket() const { return observer_ != nullptr; }
   void configure(const Options& options);
   void flush();  // what has been written waits for no more
 

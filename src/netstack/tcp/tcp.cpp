@@ -36,7 +36,7 @@ Options Tcp::default_options() const {
 }
 
 int Tcp::bind(Listener& holder, Address address) {
-  forget_older_than(kTimeWait);
+  forget_expired();
   const int error = ports_.bind(ip_, holder, address);
   if (error == 0 || address.port != 0) return error;
   forget_older_than(kReuseAfter);
@@ -52,7 +52,7 @@ void Tcp::share_port(Connection& connection, const Sharing& sharing) {
 int Tcp::listen(Listener& listener, uint32_t backlog) {
   if (!listener.bound())
     if (const int error = bind(listener, {listener.local.ip, 0})) return error;
-  forget_older_than(kTimeWait);
+  forget_expired();
   if (!listener.receiving && ports_.conflicts(listener, listener.local)) return -EADDRINUSE;
   listener.receiving = true;
   listener.backlog_ = backlog;
@@ -175,7 +175,7 @@ Verdict Tcp::open_passively(const Segment& syn) {
   connections_.remove(entry);
   PortHold* hold = std::exchange(entry.hold, nullptr);
   if (!farewell) return ports_.release(ip_.arena(), hold);
-  forget_older_than(kTimeWait);
+  forget_expired();
   Remnant& remnant = *ip_.arena().create<Remnant>();
   static_cast<Entry&>(remnant) = {nullptr, entry.local, entry.remote, hold};
   remnant.since = ip_.now();
@@ -234,6 +234,8 @@ void Tcp::forget_all() {
   });
   forget_older_than({});
 }
+
+void Tcp::forget_expired() { forget_older_than(kTimeWait); }
 
 void Tcp::forget_older_than(Duration age) {
   give_up_awaited_fins();

@@ -93,6 +93,16 @@ class Tcp {
   // For Connection: it takes no more segments. If `farewell` is given, that answers them for a while.
   void remove(Entry& entry, const Segment* farewell, uint8_t tos, uint32_t flow_label);
 
+  // Shows `visit` the entry and the connection of each that no socket has. In TIME-WAIT the second is null.
+  void for_each_without_socket(const auto& visit) {
+    forget_expired();
+    connections_.for_each([&](const Entry& entry) {
+      if (const auto& connection = static_cast<const Connection&>(entry); !connection.has_socket())
+        visit(entry, &connection);
+    });
+    for (const Remnant& remnant : remnants_) visit(remnant, static_cast<const Connection*>(nullptr));
+  }
+
   // Null unless `measure.tcp` watches this host.
   void (*log_sample)(const contract::TcpSample&) = nullptr;
 
@@ -117,6 +127,7 @@ class Tcp {
   bool answer_for(Remnant& remnant, const Segment& segment);
   void forget(Remnant& remnant);
   void forget_older_than(Duration age);
+  void forget_expired();
   void give_up_awaited_fins();
 
   ChainTable<Entry> connections_;

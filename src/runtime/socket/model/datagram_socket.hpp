@@ -20,6 +20,8 @@ class DatagramSocket : public InetSocket {
   long ioctl(uint32_t request, uintptr_t argument) final;
   void defer_error(int error) final;
 
+  const DatagramEndpoint& endpoint() const { return endpoint_; }
+
  protected:
   DatagramSocket(int domain, int type, int protocol, DatagramEndpoint::Kind kind);
 

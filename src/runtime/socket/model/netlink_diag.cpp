@@ -28,13 +28,14 @@ void describe(NetlinkAnswer& answer, const OpenSocket& open, const inet_diag_req
       .idiag_state = open.state,
       .id = {.idiag_sport = open.local.port, .idiag_dport = open.peer.port, .idiag_cookie = {open.inode}},
       .idiag_rqueue = open.unread_bytes,
-      .idiag_wqueue = open.unacknowledged_bytes,
+      .idiag_wqueue = open.backlog ?: open.unacknowledged_bytes,
       .idiag_inode = open.inode};
   std::ranges::copy(open.local.words, message.id.idiag_src);
   std::ranges::copy(open.peer.words, message.id.idiag_dst);
   answer.begin(SOCK_DIAG_BY_FAMILY, message);
-  if (request.sdiag_protocol != IPPROTO_TCP) return;
   const auto wants = [&](int type) { return request.idiag_ext >> (type - 1) & 1; };
+  if (wants(INET_DIAG_SKMEMINFO)) note_unsupported("sock_diag's figures of memory, as for ss -m");
+  if (request.sdiag_protocol != IPPROTO_TCP || !open.socket) return;
   if (wants(INET_DIAG_INFO)) put_option(answer, INET_DIAG_INFO, *open.socket, TCP_INFO);
   if (wants(INET_DIAG_CONG)) put_option(answer, INET_DIAG_CONG, *open.socket, TCP_CONGESTION);
 }

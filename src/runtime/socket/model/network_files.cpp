@@ -22,7 +22,8 @@ void print_name(Printer& out, int domain, const OpenSocket::Name& name) {
 
 template <int kDomain, int kProtocol>
 void print_sockets(Printer& out) {
-  out << "  sl  local_address rem_address   st tx_queue rx_queue tr tm->when retrnsmt   uid  timeout inode\n";
+  out << "  sl  local_address rem_address   st tx_queue rx_queue tr tm->when retrnsmt   uid  timeout inode"
+      << (kProtocol == IPPROTO_UDP ? " ref pointer drops\n" : "\n");
   Vector<OpenSocket> sockets(arena());
   find_open_sockets(kDomain, kProtocol, sockets);
   for (uint64_t row = 0; const OpenSocket& open : sockets) {
@@ -34,7 +35,9 @@ void print_sockets(Printer& out) {
     print_hex(out, open.unacknowledged_bytes, 8);
     out << ":";
     print_hex(out, open.unread_bytes, 8);
-    out << " 00:00000000 00000000     0        0 " << open.inode << " 1 0000000000000000\n";
+    out << " 00:00000000 00000000     0        0 " << open.inode << " 1 0000000000000000";
+    if (kProtocol == IPPROTO_UDP) out << " " << open.drops;
+    out << "\n";
   }
 }
 

@@ -6,6 +6,8 @@
 #include <algorithm>
 
 #include "runtime/sched/host.hpp"
+#include "runtime/socket/model/datagram_socket.hpp"
+#include "runtime/socket/model/tcp_socket.hpp"
 
 namespace slowlight::runtime {
 namespace {
@@ -32,7 +34,39 @@ OpenSocket describe(Socket& socket) {
   if (socket.protocol == IPPROTO_TCP) socket.get_option(IPPROTO_TCP, TCP_INFO, first_field);
   socket.ioctl(FIONREAD, reinterpret_cast<uintptr_t>(&open.unread_bytes));
   socket.ioctl(TIOCOUTQ, reinterpret_cast<uintptr_t>(&open.unacknowledged_bytes));
+  if (socket.protocol == IPPROTO_UDP) {
+    const DatagramEndpoint& endpoint = static_cast<DatagramSocket&>(socket).endpoint();
+    open.unread_bytes = endpoint.queued_bytes();
+    open.drops = endpoint.drops;
+  } else if (const tcp::Listener& listener = static_cast<TcpSocket&>(socket).listener(); listener.receiving) {
+    open.unread_bytes = listener.waiting_count();
+    open.backlog = listener.backlog();
+  }
   return open;
+}
+
+OpenSocket::Name name_of(Address address, int domain) {
+  OpenSocket::Name name{{}, __builtin_bswap16(address.port)};
+  if (is_ipv6(address.ip)) {
+    std::memcpy(name.words, ipv6_address_of(address.ip).data(), sizeof name.words);
+    return name;
+  }
+  name.words[domain == AF_INET ? 0 : 3] = __builtin_bswap32(address.ip);
+  if (domain == AF_INET6) name.words[2] = __builtin_bswap32(0xffff);
+  return name;
+}
+
+void add_those_without_socket(int domain, Vector<OpenSocket>& found) {
+  stack().tcp().for_each_without_socket([&](const tcp::Entry& entry, const tcp::Connection* connection) {
+    if ((is_ipv6(entry.local.ip) || entry.hold->ipv6) != (domain == AF_INET6)) return;
+    OpenSocket open{nullptr, 0, name_of(entry.local, domain), name_of(entry.remote, domain), TCP_TIME_WAIT};
+    if (connection) {
+      open.state = static_cast<uint8_t>(connection->state());
+      open.unread_bytes = connection->received().readable_bytes();
+      open.unacknowledged_bytes = connection->board().end() - connection->board().acknowledged();
+    }
+    found.push_back(open);
+  });
 }
 
 }  // namespace
@@ -60,6 +94,7 @@ void find_open_sockets(int domain, int protocol, Vector<OpenSocket>& found) {
     return first.inode == second.inode;
   };
   found.resize(std::unique(found.begin(), found.end(), same) - found.begin());
+  if (protocol == IPPROTO_TCP) add_those_without_socket(domain, found);
 }
 
 }  // namespace slowlight::runtime

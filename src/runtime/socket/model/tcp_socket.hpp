@@ -25,6 +25,8 @@ class TcpSocket final : public InetSocket {
   void defer_error(int error) override { error_ = error; }
   long ioctl(uint32_t request, uintptr_t argument) override;
 
+  const tcp::Listener& listener() const { return port_; }
+
   // In tcp_options.cpp.
   long set_option(int level, int name, OptionValue value) override;
   long get_option(int level, int name, OptionReply& reply) override;
