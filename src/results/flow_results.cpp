@@ -25,6 +25,7 @@ FlowResults::FlowResults(const OutputContext& context)
                   std::make_unique<Loads>(context, load_period(context.experiment, context.topology)),
                   std::make_unique<RecordedWaits>(context), {context.experiment.traffic.value().may_wait()}) {
   feed_.emplace(traffic_, ideal_times_.get());
+  link_bounds_.emplace(context);
 }
 
 FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigures> loads,
@@ -204,6 +205,7 @@ void FlowResults::count(ExpectedFlow& expected, VirtualTime done) {
   if (rounds_) rounds_->add(flow, known, done, was_due && measured_.starts.covers(flow.start));
   loads_->add(flow, time_from_ns(to_ns(ideal.begins)), done, was_due);
   add_row(flow, waits, done, ideal.time);
+  if (link_bounds_ && finished) link_bounds_->add(flow, due, done);
   if (flow.is_endless()) {
     ++summary_.endless;
     return;
@@ -263,7 +265,9 @@ void FlowResults::describe(nlohmann::ordered_json& summary) const {
 }
 
 std::optional<std::string> FlowResults::find_false_report() const {
-  return waits_->false_report() ? waits_->false_report() : find_undelivered();
+  if (auto report = waits_->false_report()) return report;
+  if (auto report = find_undelivered()) return report;
+  return link_bounds_ ? link_bounds_->false_report() : std::nullopt;
 }
 
 std::optional<std::string> FlowResults::find_undelivered() const {

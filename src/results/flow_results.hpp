@@ -10,6 +10,7 @@
 #include "results/flow_feed.hpp"
 #include "results/flow_summary.hpp"
 #include "results/host_flows.hpp"
+#include "results/link_bounds.hpp"
 #include "results/output.hpp"
 #include "results/slowdown.hpp"
 #include "results/table_file.hpp"
@@ -123,7 +124,8 @@ class FlowResults : public Output {
     uint64_t bytes = 0;  // of the finished flows into a host
     Flow last;
   };
-  std::vector<Receipts> receipts_;  // by host
+  std::vector<Receipts> receipts_;         // by host
+  std::optional<LinkBounds> link_bounds_;  // none for earlier models: what they called complete stays so
 
   std::vector<HostFlows> by_host_ = std::vector<HostFlows>(traffic_.hosts);
 

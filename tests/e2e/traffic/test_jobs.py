@@ -1,10 +1,11 @@
 """Jobs, delays, htsim's triggers and flows without an end."""
 import json
 import shutil
+import subprocess
 
 import pytest
 
-from harness import GUESTS, TEST_GUESTS, experiment, fat_tree, program, slowlight
+from harness import GUESTS, ROOT, TEST_GUESTS, experiment, fat_tree, program, slowlight
 from report_data import data_of_report
 from traffic.test_flow_schedules import PLAYERS, done_ns
 from results.test_verify import doctored
@@ -196,3 +197,16 @@ def test_verify_checks_every_number_of_a_job(lab, tmp_path):
     assert "has 0 jobs" in slowlight("verify", copy, status=1).stdout
     assert "due_ns is not" in doctored(output, tmp_path, "job_flows.csv",
                                        lambda rows: rows[-1].update(delay_ns=0))
+
+
+@pytest.mark.parametrize("obeys", [True, False])
+def test_a_player_that_skips_a_jobs_computations_fails_the_run(lab, obeys):
+    """Each of its flows would be possible alone, but not all that share a link."""
+    source, start = (ROOT / "guests/minimal.c").read_text(), "find_flow(id)->start_ns = start_ns"
+    assert start in source
+    (lab.inputs / "player.c").write_text(source.replace(start, f"{start} * {obeys:d}"))
+    subprocess.run(["cc", "-O1", "-o", "player", "player.c"], cwd=lab.inputs, check=True)
+    settings = experiment(program("all", "./player", "{index}", "{flows}"), topology=fat_tree(1, 1, 4),
+                          traffic={"all_to_all": {"size": "4MB", "iterations": 3, "compute": "500us"}})
+    summary = lab.run(settings, status=0 if obeys else 1).summary
+    assert obeys or "its links need until" in summary["reason"]
