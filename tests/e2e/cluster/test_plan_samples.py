@@ -59,6 +59,7 @@ def test_a_trickle_after_a_short_load_is_not_taken_for_the_load(lab):
         "stop": "2ms", "topology": fat_tree(1, 4, 16), "programs": [*SLOW["programs"], heartbeat],
         "traffic": {"sizes": "100kB", "load": 0.6, "duration": "200us"},
         "faults": [{"host": 3, "crash": True, "at": "150us"}]}))
-    began = time.monotonic()
-    answer = slowlight("plan", lab.inputs / "e.yaml", "--threads", 1, "--epoch", "10ms", "--json").stdout
-    assert 0 < json.loads(answer)["predictions"][0]["wall_s"] < 30 * (time.monotonic() - began)
+    for _ in range(4):  # where the epochs end is up to the machine
+        began = time.monotonic()
+        answer = slowlight("plan", lab.inputs / "e.yaml", "--threads", 1, "--epoch", "10ms", "--json").stdout
+        assert 0 < json.loads(answer)["predictions"][0]["wall_s"] < 30 * (time.monotonic() - began)
