@@ -2,7 +2,7 @@
 //
 // Each host runs `mpi HOSTS COMMAND...`. The first of HOSTS runs the command, and they all serve until that
 // ends. The variables by which Open MPI and MPICH are set up name those hosts, and name this program as their
-// remote shell, which they call as `mpi HOST WORDS...`.
+// remote shell, by a link that they call as `LINK [USER@]HOST WORDS...`.
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -22,6 +22,8 @@ namespace {
 
 constexpr const char* kUsage =
     "usage: mpi HOSTS COMMAND...\nAs in: mpi 0-7,16 mpirun ./program. It runs only in Slowlight";
+
+constexpr const char* kShellSuffix = ".rsh";
 
 // In the order given.
 std::vector<std::string> read_hosts(const std::string& list) {
@@ -51,7 +53,7 @@ void suggest(std::initializer_list<const char*> names, const std::string& value)
 void describe_cluster(const std::vector<std::string>& hosts) {
   // mpirun hands these names on to the other hosts, so they are the same on each.
   const std::string stem = "/tmp/mpi-" + std::to_string(port()), host_file = stem + ".hosts";
-  const std::string shell = stem + ".rsh";
+  const std::string shell = stem + kShellSuffix;
   std::ofstream file(host_file);
   for (const std::string& host : hosts) file << host << '\n';
   std::filesystem::remove(shell);  // of an earlier job
@@ -60,11 +62,14 @@ void describe_cluster(const std::vector<std::string>& hosts) {
   suggest({"OMPI_MCA_plm_rsh_agent", "PRTE_MCA_plm_ssh_agent", "HYDRA_LAUNCHER_EXEC"}, shell);
   suggest({"HYDRA_LAUNCHER"}, "rsh");
   suggest({"OMPI_ALLOW_RUN_AS_ROOT", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM"}, "1");
+  // A host has no process_vm_readv, and Open MPI 4 would try it for ever.
+  suggest({"OMPI_MCA_btl_vader_single_copy_mechanism"}, "emulated");
   if (!std::filesystem::exists("/dev/infiniband/uverbs0")) return;
   // Open MPI would pass over a card that it does not know, and quietly use TCP.
-  suggest({"OMPI_MCA_pml", "OMPI_MCA_osc"}, "ucx");
+  suggest({"OMPI_MCA_pml"}, "ucx");
+  suggest({"OMPI_MCA_osc"}, "ucx,sm");  // the second makes shared windows
   suggest({"OMPI_MCA_pml_ucx_tls", "OMPI_MCA_pml_ucx_devices"}, "any");
-  suggest({"OMPI_MCA_btl"}, "self");
+  suggest({"OMPI_MCA_btl"}, "^openib,uct,ofi");  // which leaves TCP for a job that chooses another pml
   suggest({"UCX_TLS"}, "rc_v,ud_v,posix,self");
 }
 
@@ -98,8 +103,9 @@ int main(int argc, char** argv) {
   using namespace guest;
   // Anywhere else, whoever reached its port could run commands.
   if (argc < 3 || !std::filesystem::exists("/slowlight")) die("%s", kUsage);
-  if (argv[1][0] != 'h') return run_job(read_hosts(argv[1]), argv + 2);
+  if (!std::string_view(argv[0]).ends_with(kShellSuffix)) return run_job(read_hosts(argv[1]), argv + 2);
   std::string command;
   for (int word = 2; word < argc; ++word) command.append(argv[word]).append(" ");
-  return run_on(argv[1], command);
+  const std::string place = argv[1];
+  return run_on(place.substr(place.find('@') + 1), command);
 }

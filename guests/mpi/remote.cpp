@@ -136,7 +136,9 @@ int serve_commands(int listener, pid_t child) {
     for (pid_t ended = 0; (ended = waitpid(-1, &how, WNOHANG)) > 0;) {
       const auto status = static_cast<uint8_t>(WIFEXITED(how) ? WEXITSTATUS(how) : kKilled + WTERMSIG(how));
       if (ended == child) return status;
-      const int link = askers.extract(ended).mapped();
+      const auto asker = askers.extract(ended);
+      if (!asker) continue;  // a child from before this program's exec
+      const int link = asker.mapped();
       send(link, &status, 1, MSG_NOSIGNAL);  // mpirun may have ended the asker
       close(link);
     }

@@ -1,5 +1,6 @@
 """Debian's Open MPI, started by the bundled launcher."""
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -29,7 +30,7 @@ def test_the_example_goes_over_rdma(lab, built):
     output = run_everywhere(lab, settings)
     check_times(output.text(0), 4)
     assert output.summary["warnings"] == []
-    assert sum(int(row["bytes"]) for row in output.table("goodput.csv") if row["protocol"] == "tcp") < 100_000
+    assert sum(int(row["bytes"]) for row in output.table("goodput.csv") if row["protocol"] == "6") < 100_000
 
 
 @pytest.mark.parametrize("stack", ["model", "linux"])
@@ -47,6 +48,35 @@ def test_two_jobs_share_hosts_and_a_script_launches_twice(lab):
     assert output.text(0).split() == ["h0", "h1", "h2", "h0", "h1"]
     assert output.text(2, "stdout.2") == "h2\n"
     assert output.summary["reason"] == "every program exited"
+
+
+@pytest.mark.parametrize("host", [{}, {"rdma": {}}], ids=["tcp", "rdma"])
+def test_ranks_share_windows_and_reach_each_others(lab, host):
+    subprocess.run(["mpicc.openmpi", "-O2", "-o", lab.inputs / "windows",
+                    Path(__file__).with_name("mpi_windows.c")], check=True)
+    hosts = "0-1" if host else "0"  # Debian's settings allow no window across TCP
+    job = program(hosts, "mpi", hosts, "mpirun.openmpi", "./windows")
+    output = lab.run(experiment(job, host={"cores": 2, "call_cost": "1us", **host}))
+    expected = ["0 0 1", "1 0 2", "2 2 3", "3 2 0"] if host else ["0 0 1", "1 0 0"]
+    assert sorted(output.text(0).splitlines()) == expected
+
+
+def test_an_option_chooses_tcp_beside_rdma(lab, built):
+    job = program("0-1", "mpi", "0-1", "mpirun.openmpi", "--mca", "pml", "ob1", "./all_reduce")
+    output = lab.run(experiment(job, host={"rdma": {}}, measure={"goodput": 1}))
+    check_times(output.text(0), 2)
+    assert {row["protocol"] for row in output.table("goodput.csv") if int(row["bytes"])} == {"6"}
+
+
+def test_a_host_file_may_have_addresses_and_users(lab):
+    (lab.inputs / "machines").write_text("198.18.0.1\n198.18.0.2\nroot@h2\n")
+    job = program("0-2", "mpi", "0-2", "mpirun.openmpi", "--hostfile", "machines", "hostname")
+    assert sorted(lab.run(experiment(job)).text(0).split()) == ["h0", "h1", "h2"]
+
+
+def test_a_child_that_it_did_not_start_may_end(lab):
+    script = f"sleep 0.001 & exec {GUESTS / 'mpi'} 0 sh -c 'sleep 0.002; echo done'"
+    assert lab.run(experiment(program(0, "sh", "-c", script), show=[str(GUESTS)])).text(0) == "done\n"
 
 
 @pytest.mark.parametrize("entries, message", [
