@@ -36,7 +36,7 @@ endif
 ifdef CONFIG_LIBRARY_BPF
 # Only the types are wanted of its debug information.
 KBUILD_CFLAGS_KERNEL += -fno-var-tracking-assignments
-LDFLAGS_vmlinux += --wrap=fdget --wrap=fdget_pos --wrap=sockfd_lookup --wrap=bpf_base_func_proto --wrap=generic_xdp_tx
+LDFLAGS_vmlinux += --wrap=fdget --wrap=fdget_pos --wrap=sockfd_lookup --wrap=bpf_base_func_proto
 LDFLAGS_vmlinux += --wrap=remap_vmalloc_range --wrap=pin_user_pages --wrap=unpin_user_pages_dirty_lock
-LDFLAGS_vmlinux += --wrap=vmap --wrap=vunmap
+LDFLAGS_vmlinux += --wrap=vmap --wrap=vunmap --wrap=__dev_direct_xmit
 endif

@@ -9,7 +9,7 @@
 #ifndef LIBRARY_INTERFACE_H
 #define LIBRARY_INTERFACE_H
 
-#define LIBRARY_VERSION 11 /* goes up with every change to this file's meaning */
+#define LIBRARY_VERSION 12 /* goes up with every change to this file's meaning */
 #define LIBRARY_NEVER (~0ULL)
 #define LIBRARY_BYTES (1ULL << 30) /* the image and the zeroed, executable memory after it */
 #define LIBRARY_NOTED LIBRARY_BYTES /* added to the addresses of noted pages: see kernel/payloads.c */

@@ -26,3 +26,4 @@ void library_mirror_rings(void);
 int library_xdp_command(struct net_device *device, struct netdev_bpf *command);
 bool library_xdp_is_attached(const struct net_device *device);
 bool library_xdp_passes(struct sk_buff *skb);
+bool library_xdp_sends(const struct sk_buff *skb);

@@ -92,6 +92,18 @@ static long per_cpu_bytes(unsigned int fd)
 	return bytes;
 }
 
+static long map_id(unsigned int fd)
+{
+	struct bpf_map *map = bpf_map_get(own(fd));
+	long id;
+
+	if (IS_ERR(map))
+		return 0;
+	id = map->id;
+	bpf_map_put(map);
+	return id;
+}
+
 bool library_bpf_takes(const struct library_call *call, long *result)
 {
 	const long *words = call->arguments;
@@ -123,6 +135,9 @@ bool library_bpf_takes(const struct library_call *call, long *result)
 		return true;
 	case LIBRARY_BPF_PER_CPU_BYTES:
 		*result = per_cpu_bytes(words[0]);
+		return true;
+	case LIBRARY_BPF_MAP_ID:
+		*result = map_id(words[0]);
 		return true;
 	default:
 		return false;

@@ -16,6 +16,7 @@ enum {
 	LIBRARY_BPF_REOPEN, /* (fd, BPF_OBJ_GET's flags): a new descriptor for that map, program or link */
 	LIBRARY_BPF_MAP, /* (fd, library_bpf_mapping *): as mmap() of a map or of an AF_XDP socket's ring */
 	LIBRARY_BPF_PER_CPU_BYTES, /* (fd): of one CPU's value, or 0 unless it is a map with a value for each */
+	LIBRARY_BPF_MAP_ID, /* (fd): the same for all descriptors of one map, or 0 unless it is a map */
 };
 
 struct library_bpf_mapping {

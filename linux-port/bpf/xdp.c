@@ -1,16 +1,16 @@
 // SPDX-License-Identifier: GPL-2.0-only
-/* XDP in the NICs' driver: before receive offload, and with a ring of its own for what it sends. */
+/* XDP in the NICs' driver: before receive offload. The driver keeps what it sends apart from the stack's bytes. */
 #include <linux/bpf.h>
 #include <linux/filter.h>
 #include <linux/netdevice.h>
 #include <net/xdp.h>
+#include <trace/events/net.h>
 #include "../kernel/library.h"
 
-#define RING_FRAMES 1024 /* of the largest size */
-
-WRAPPED(generic_xdp_tx);
+WRAPPED(__dev_direct_xmit);
 
 static struct bpf_prog *programs[LIBRARY_NICS_MAX];
+static const struct sk_buff *announced; /* to the driver, by the stack or a socket */
 
 int library_xdp_command(struct net_device *device, struct netdev_bpf *command)
 {
@@ -30,22 +30,33 @@ bool library_xdp_is_attached(const struct net_device *device)
 	return programs[device->dev_port] || rcu_access_pointer(device->xdp_prog);
 }
 
-/* Byte queue limits, which are for a qdisc, do not hold it back. */
-void __wrap_generic_xdp_tx(struct sk_buff *skb, struct bpf_prog *program)
+/* Linux sends XDP's frames from where no wrapper reaches. So they are those that came by neither of these two. */
+static void on_transmit(void *unused, const struct sk_buff *skb, const struct net_device *device)
 {
-	struct net_device *device = skb->dev;
-	struct netdev_queue *queue;
+	if (library_is_nic(device))
+		announced = skb;
+}
 
-	if (!library_is_nic(device))
-		return __real_generic_xdp_tx(skb, program);
-	skb->ip_summed = CHECKSUM_NONE;
-	queue = netdev_core_pick_tx(device, skb, NULL);
-	if (queue->dql.num_queued - queue->dql.num_completed < RING_FRAMES * device->mtu) {
-		netdev_start_xmit(skb, device, queue, false);
-		return;
-	}
-	device->stats.tx_dropped++;
-	kfree_skb_reason(skb, SKB_DROP_REASON_FULL_RING);
+/* For AF_XDP, and packet sockets that pass no qdisc. */
+int __wrap___dev_direct_xmit(struct sk_buff *skb, u16 queue)
+{
+	int result;
+
+	if (library_is_nic(skb->dev))
+		library_mark_outgoing(skb);
+	announced = skb;
+	result = __real___dev_direct_xmit(skb, queue);
+	announced = NULL;
+	return result;
+}
+
+/* Once for each buffer that the driver is given. */
+bool library_xdp_sends(const struct sk_buff *skb)
+{
+	bool is_announced = skb == announced;
+
+	announced = NULL;
+	return !is_announced;
 }
 
 /* For a packet that came before the program did. Linux's generic XDP would make a copy, which nobody follows. */
@@ -75,10 +86,18 @@ bool library_xdp_passes(struct sk_buff *skb)
 	if (action == XDP_PASS)
 		return true;
 	if (action == XDP_TX)
-		__wrap_generic_xdp_tx(skb, program);
+		generic_xdp_tx(skb, program);
 	else if (action != XDP_REDIRECT || xdp_do_generic_redirect(skb->dev, skb, &frame, program))
 		kfree_skb_reason(skb, SKB_DROP_REASON_XDP);
 	if (action > XDP_REDIRECT)
 		bpf_warn_invalid_xdp_action(frame.rxq->dev, program, action);
 	return false;
 }
+
+static int __init watch_senders(void)
+{
+	if (register_trace_net_dev_start_xmit(on_transmit, NULL))
+		panic("cannot watch for sent packets");
+	return 0;
+}
+device_initcall_sync(watch_senders);

@@ -132,8 +132,11 @@ static bool is_in_users_module(void *place)
 	return module && test_bit(TAINT_OOT_MODULE, &module->taints);
 }
 
-static bool is_fragment(const struct sk_buff *skb)
+/* One that has no route yet, as in XDP, has not come that far. */
+static bool is_in_reassembly(const struct sk_buff *skb)
 {
+	if (!skb_dst(skb))
+		return false;
 	if (skb->protocol == htons(ETH_P_IPV6))
 		return ipv6_hdr(skb)->nexthdr == NEXTHDR_FRAGMENT;
 	return skb->protocol == htons(ETH_P_IP) && ip_is_fragment(ip_hdr(skb));
@@ -176,7 +179,7 @@ static void judge_dropped(const struct sk_buff *skb, enum skb_drop_reason reason
 	case SKB_DROP_REASON_FRAG_TOO_FAR:
 		return library_judge(skb, LIBRARY_REASSEMBLY);
 	case SKB_DROP_REASON_NOT_SPECIFIED:
-		return library_judge(skb, is_fragment(skb) ? LIBRARY_REASSEMBLY : LIBRARY_DISCARDED);
+		return library_judge(skb, is_in_reassembly(skb) ? LIBRARY_REASSEMBLY : LIBRARY_DISCARDED);
 	/* A socket had taken it, or a connection has answered it and has all that it brought. */
 	case SKB_DROP_REASON_QUEUE_PURGE:
 	case SKB_DROP_REASON_TCP_OFO_QUEUE_PRUNE:

@@ -15,7 +15,11 @@
 #include "library.h"
 
 /* With every segment's headers, as real drivers count for byte queue limits. A qdisc may compare its own count. */
-#define SENT_BYTES(skb) (*(unsigned int *)(skb)->cb)
+#define SENT_BYTES(skb) (((unsigned int *)(skb)->cb)[0])
+
+/* XDP has a ring of its own, so its bytes do not count for byte queue limits, nor do those hold it back. */
+#define IS_FROM_XDP(skb) (((unsigned int *)(skb)->cb)[1])
+#define XDP_RING_FRAMES 1024 /* of the largest size */
 
 #define IPV6_HEADERS_BYTES (unsigned int)(ETH_HLEN + sizeof(struct ipv6hdr) + sizeof(struct frag_hdr))
 #define ALL_QUEUES (LIBRARY_NICS_MAX * LIBRARY_QUEUES)
@@ -28,6 +32,7 @@ static DECLARE_BITMAP(busy_queues, ALL_QUEUES);
 static struct {
 	struct sk_buff_head leaving;
 	unsigned int freed; /* of library.sent */
+	unsigned int xdp_bytes; /* among those that are leaving */
 } queues[ALL_QUEUES];
 
 bool library_is_nic(const struct net_device *device)
@@ -104,8 +109,10 @@ static bool hand_over(struct sk_buff *skb, struct net_device *device, unsigned i
 static netdev_tx_t transmit(struct sk_buff *skb, struct net_device *device)
 {
 	unsigned int queue = device->dev_port * LIBRARY_QUEUES + skb_get_queue_mapping(skb);
+	bool is_from_xdp = HAS_BPF && library_xdp_sends(skb);
 
-	if (!hand_over(skb, device, queue)) {
+	if ((is_from_xdp && queues[queue].xdp_bytes >= XDP_RING_FRAMES * device->mtu) ||
+	    !hand_over(skb, device, queue)) {
 		device->stats.tx_dropped++;
 		dev_kfree_skb_any(skb);
 		return NETDEV_TX_OK;
@@ -113,7 +120,11 @@ static netdev_tx_t transmit(struct sk_buff *skb, struct net_device *device)
 	library_note_progress();
 	__skb_queue_tail(&queues[queue].leaving, skb);
 	__set_bit(queue, busy_queues);
-	netdev_tx_sent_queue(tx_queue(queue), SENT_BYTES(skb));
+	IS_FROM_XDP(skb) = is_from_xdp;
+	if (is_from_xdp)
+		queues[queue].xdp_bytes += SENT_BYTES(skb);
+	else
+		netdev_tx_sent_queue(tx_queue(queue), SENT_BYTES(skb));
 	return NETDEV_TX_OK;
 }
 
@@ -124,7 +135,10 @@ static void free_sent(unsigned int queue, int budget)
 	for (; queues[queue].freed != library.sent[queue]; queues[queue].freed++) {
 		struct sk_buff *skb = __skb_dequeue(&queues[queue].leaving);
 
-		bytes += SENT_BYTES(skb);
+		if (HAS_BPF && IS_FROM_XDP(skb))
+			queues[queue].xdp_bytes -= SENT_BYTES(skb);
+		else
+			bytes += SENT_BYTES(skb);
 		napi_consume_skb(skb, budget);
 	}
 	if (skb_queue_empty(&queues[queue].leaving))

@@ -66,9 +66,11 @@ int __wrap___dev_queue_xmit(struct sk_buff *skb, struct net_device *subordinate)
 	struct fragment fragment = {};
 	int result;
 
-	if (is_ip && !(skb->dev->flags & IFF_LOOPBACK) && !library_is_received(skb)) {
+	/* An arrival that is bound for another device, such as a shaper's, may still be for this host. */
+	if (library_is_nic(skb->dev) || (is_ip && !(skb->dev->flags & IFF_LOOPBACK) && !library_is_received(skb))) {
 		library_mark_outgoing(skb);
-		fragment = fragment_in(skb);
+		if (is_ip)
+			fragment = fragment_in(skb);
 	}
 	result = __real___dev_queue_xmit(skb, subordinate);
 	if (result)

@@ -105,6 +105,14 @@ SEC("tc") int tc_mirror(struct __sk_buff* packet) {
   return bpf_redirect(packet->ifindex, 0);
 }
 
+SEC("tc") int tc_copier(struct __sk_buff* packet) {
+  bpf_skb_pull_data(packet, sizeof(struct Headers) + sizeof(__u64));
+  if (headers_in(packet->data, packet->data_end)) bpf_clone_redirect(packet, packet->ifindex, 0);
+  return TC_ACT_OK;
+}
+
+SEC("tc") int tc_wall(struct __sk_buff* packet) { return TC_ACT_SHOT; }
+
 SEC("xdp") int xdp_to_socket(struct xdp_md* frame) {
   return headers_in(frame->data, frame->data_end) ? bpf_redirect_map(&sockets, 0, XDP_ABORTED) : XDP_PASS;
 }

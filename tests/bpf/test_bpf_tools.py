@@ -124,6 +124,7 @@ def test_descriptors_and_mappings_are_a_processs_own(lab):
         print(bpf(1, "IQQ", array, at(b"\\xff\\3\\0\\0"), at(bytes(8))), kept[-1].value[4:].decode())
         print(view[11:16].decode(), bpf(1, "IQQ", 1, 0, 0), os.readlink(f"/proc/self/fd/{array}"))
         print(fails(lambda: mmap.mmap(array, 12288)))
+        view.close()
         print(bpf(22, "I", array), fails(lambda: mmap.mmap(array, 4096)))
         print(bpf(6, "QI", at(b"/tmp/map"), array), bpf(6, "QI", at(b"/sys/fs/bpf/map"), 1))
         door = socket.socket(type=socket.SOCK_DGRAM)
@@ -163,17 +164,87 @@ def test_a_counted_cpu_is_refused(lab):
     assert "instructions of BPF programs are not counted" in slowlight("kernel", file, status=2).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-def test_a_map_with_a_writable_mapping_cannot_be_frozen(lab):
+def test_a_map_cannot_be_frozen_while_any_process_has_a_writable_mapping(lab):
     printed, _ = results_of(lab, """
-        array = bpf(0, "5I", 2, 4, 8, 512, 1024)
-        view = mmap.mmap(array, 4096)
-        print(bpf(22, "I", array))""")
-    assert printed == ["-16"]
+        array, other = (bpf(0, "5I", 2, 4, 8, 1024, 1024) for _ in range(2))
+        bpf(6, "QI", at(b"/sys/fs/bpf/map"), array)
+        again = bpf(7, "Q", at(b"/sys/fs/bpf/map"))
+        view, shown = mmap.mmap(array, 4096, offset=4096), mmap.mmap(array, 4096, prot=mmap.PROT_READ)
+        print(bpf(22, "I", array), bpf(22, "I", again), bpf(22, "I", other))
+        heard, told = os.pipe()
+        if os.fork() == 0:
+            os._exit(len(os.read(heard, 1)))
+        view.close()
+        print(bpf(22, "I", again))
+        os.write(told, b"."), os.wait()
+        print(bpf(22, "I", again))""")
+    assert printed == ["-16", "-16", "0", "-16", "0"]
 
 
-@pytest.mark.parametrize("mode", ["native", pytest.param("skb", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="docs/known-issues.md"))])
+UMEM = """
+        import time
+        def register(memory, size):
+            door = socket.socket(44, socket.SOCK_RAW)
+            address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+            door.setsockopt(283, 4, struct.pack("QQII", address, size, 2048, 0))  # XDP_UMEM_REG
+            return door
+        def in_child(action):
+            if os.fork() == 0:
+                action(), os._exit(0)
+            os.wait()
+        memory = mmap.mmap(-1, 1 << 17, flags=mmap.MAP_PRIVATE)
+"""
+
+
+@pytest.mark.parametrize("end", ["pass", "door.close()", "door.close(), time.sleep(1)"])
+def test_a_child_gets_a_copy_of_what_is_or_was_a_umem(lab, end):
+    printed, refused = results_of(lab, UMEM + f"""
+        door = register(memory, 1 << 16)
+        memory[5000] = 1
+        {end}
+        def change():
+            print(memory[5000], flush=True)
+            memory[5000] = 2
+        in_child(change), in_child(change)
+        print(memory[5000])""")
+    assert printed == ["1"] * 3 and not refused
+
+
+def test_what_was_a_umem_can_be_discarded_grown_and_registered_again(lab):
+    printed, refused = results_of(lab, UMEM + """
+        memory[5000], memory[9000] = 1, 2
+        register(memory, 1 << 16).close()
+        memory.madvise(mmap.MADV_DONTNEED, 4096, 4096)
+        register(memory, 1 << 17).close()
+        memory.resize(1 << 20)
+        print(memory[5000], memory[9000], memory[-1])""")
+    assert printed == ["0", "2", "0"] and not refused
+
+
+def test_af_xdp_sends_what_a_parent_stores_and_counts_what_the_card_refuses(lab):
+    code = """
+        door = register(memory, 1 << 16)
+        for ring in 3, 5, 6:  # for sending, filling and completing
+            door.setsockopt(283, ring, 16)
+        producer, _, entries, _ = struct.unpack_from("4Q", door.getsockopt(283, 1, 128), 32)
+        ring = mmap.mmap(door.fileno(), entries + 16 * 16, offset=0x80000000)
+        libc.bind(door.fileno(), struct.pack("HHIII", 44, 2, socket.if_nametoindex("eth0"), 0, 0), 16)
+        in_child(lambda: None)
+        for index, (size, kind) in enumerate([(1500, 0x800)] * 5 + [(1520, 0x800)] * 2 + [(100, 0x806)]):
+            ends = [socket.inet_aton(socket.gethostbyname(name)) for name in ("h0", "h1")]
+            struct.pack_into("!HBxH4xBB2x4s4s", memory, 2048 * index + 12, kind, 0x45, size, 64, 253, *ends)
+            struct.pack_into("QI", ring, entries + 16 * index, 2048 * index, 14 + size)
+        struct.pack_into("I", ring, producer, 8)
+        for _ in range(8):
+            libc.sendto(door.fileno(), None, 0, socket.MSG_DONTWAIT, None, 0), time.sleep(2e-5)"""
+    settings = experiment(python(0, CALL + UMEM + code), host={"overrides": [{"hosts": 0, **with_bpf()}]})
+    settings["topology"]["mtu"] = 1500
+    output = lab.run(settings)
+    assert output.summary["packets"]["sent"] == 5
+    assert output.table("unsent.csv") == [{"host": "0", "dropped": "3"}]
+
+
+@pytest.mark.parametrize("mode", ["native", "skb"])
 def test_a_fragment_that_xdp_drops_is_discarded(lab, mode):
     send = "import socket; socket.socket(type=socket.SOCK_DGRAM).sendto(bytes(6000), ('h0', 9))"
     output = lab.run(experiment(shell(0, f"xdp-filter load --mode {mode} --policy deny eth0; sleep 0.01"),

@@ -7,7 +7,7 @@ import pytest
 
 from bpf_hosts import discarded_at, flows_over, with_bpf
 from harness import experiment, program, slowlight
-from linux_hosts import shell
+from linux_hosts import python, shell
 from stock import run_everywhere
 
 SEEDS = range(int(os.environ.get("SLOWLIGHT_TEST_SEEDS", 5)))
@@ -87,6 +87,43 @@ def test_what_a_program_drops_on_its_way_out_is_counted_as_unsent(lab):
     sent = report(output, 1, "sent")["sent"]
     assert report(output, 0, "lost")["received"] == [0, sent[1], 0, *sent[3:]]
     assert output.table("unsent.csv") == [{"host": "1", "dropped": str(sent[0] + sent[2])}]
+
+
+def test_a_copy_that_is_dropped_on_its_way_out_leaves_its_original_delivered(lab):
+    attach = "tc filter add dev eth0 {} bpf da pinned /sys/fs/bpf/all/tc_{}".format
+    script = f"""bpftool prog loadall programs.bpf.o /sys/fs/bpf/all; tc qdisc add dev eth0 clsact
+                 {attach("ingress", "copier")}; {attach("egress", "wall")}; ./drive sieve xdp 0"""
+    output = lab.run(experiment(shell(0, script), *senders(random.Random(1), "send", [1], 500),
+                                host=with_bpf()))
+    assert sum(report(output, 0, "lost")["received"]) == 500
+    assert output.summary["packets"]["dropped"] == 0
+    assert output.table("unsent.csv") == [{"host": "0", "dropped": "500"}]
+
+
+@pytest.mark.parametrize("hook", ["xdp", "generic"])
+def test_xdp_fills_a_queue_of_its_own_and_the_host_still_sends(lab, hook):
+    """The link takes 1.3 ms for a full queue, and 12 ms for all that comes."""
+    flood = """
+        import socket, time
+        door = socket.socket(type=socket.SOCK_DGRAM)
+        door.connect(("h0", 9000))
+        for _ in range(10000):
+            door.send(bytes(1400)), time.sleep(4e-7)
+        door.settimeout(0.02)
+        try:
+            for count in range(10001):
+                door.recv(9)
+        except TimeoutError:
+            print(count)"""
+    settings = experiment(shell(0, f"./drive mirror {hook}; sleep 0.03"), python(1, flood, start="1ms"),
+                          program(2, "ping", "-4", "-c", 1, "h0", start="3ms"),
+                          host=with_bpf({"net.core.rmem_default": 1 << 26}),
+                          faults=[{"link": "h0>tor0", "rate": "10Gbps"}])
+    settings["topology"]["mtu"] = 1500
+    output = lab.run(settings)
+    back, (unsent,) = int(output.text(1)), output.table("unsent.csv")
+    assert 1024 < back < 8000 and back + int(unsent["dropped"]) == 10000
+    assert 1 < float(output.text(2).split("time=")[1].split()[0]) < 1.4
 
 
 @pytest.mark.parametrize("seed", SEEDS)

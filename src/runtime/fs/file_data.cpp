@@ -42,10 +42,7 @@ uint64_t FileData::start_of(size_t extent) const {
 bool FileData::reserve(uint64_t size) {
   if (!is_huge) return true;
   const uint64_t pages = (size + kGuestHugePageBytes - 1) / kGuestHugePageBytes;
-  if (pages > huge_pages_ + free_huge_pages()) {
-    note_unsupported("more huge pages than host.huge_pages");
-    return false;
-  }
+  if (pages > huge_pages_ && !are_huge_pages_free(pages - huge_pages_)) return false;
   current.host->files->used_huge_pages += pages - std::exchange(huge_pages_, pages);
   return true;
 }

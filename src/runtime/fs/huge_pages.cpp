@@ -32,7 +32,16 @@ bool has_huge_pages(uint32_t flags) {
   return all_huge_pages() != 0 && (size_bits == 0 || uint64_t{1} << size_bits == kGuestHugePageBytes);
 }
 
-uint64_t free_huge_pages() { return all_huge_pages() - current.host->files->used_huge_pages; }
+uint64_t free_huge_pages() {
+  const uint64_t used = current.host->files->used_huge_pages + private_huge_pages();
+  return all_huge_pages() - std::min(used, all_huge_pages());
+}
+
+bool are_huge_pages_free(uint64_t pages) {
+  if (pages <= free_huge_pages()) return true;
+  note_unsupported("more huge pages than host.huge_pages");
+  return false;
+}
 
 bool holds_huge_pages(const Node& folder) { return lies_in_builtin(folder, kHugePageFolder); }
 

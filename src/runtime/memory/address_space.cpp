@@ -46,7 +46,7 @@ bool is_alike(const Mapping& first, const Mapping& second) {
          first.is_view == second.is_view && first.is_copy == second.is_copy &&
          first.is_made == second.is_made && first.is_read_only == second.is_read_only &&
          first.file == second.file && first.copied_end == second.copied_end &&
-         first.piece_number == second.piece_number;
+         first.piece_number == second.piece_number && first.is_huge == second.is_huge;
 }
 
 bool continues(const Mapping& first, const Mapping& second) {
@@ -90,7 +90,7 @@ AddressSpace* AddressSpace::fork() {
   copy->mappings_.append(mappings_.data(), mappings_.size());
   for (Mapping& mapping : copy->mappings_) {
     if (mapping.file) mapping.file->retain();
-    mapping.is_locked = false;
+    mapping.is_locked = mapping.is_huge = false;  // the parent keeps the reservation
   }
   copy->has_shared_view = has_shared_view;
   copy->has_run_shared_code = has_run_shared_code;

@@ -65,10 +65,12 @@ struct Mapping {
   bool is_view = false;
   bool is_copy = false;       // of a blob, made when it was mapped
   bool is_made = false;       // of a blob that is made as it is read: see made_mappings.cpp
+  bool is_lent = false;       // private memory that is shared with the kernel: see lent_pages.hpp
   bool was_writable = false;  // or some of it, at any time
   bool is_inherited = true;   // by a child of fork
   bool is_locked = false;     // by mlock, which only keeps it from being discarded
   bool is_attached = false;   // by shmat
+  bool is_huge = false;       // private anonymous memory that takes from host.huge_pages
   bool is_read_only = false;  // for good, though its file is writable: attached with SHM_RDONLY
   // Of a private copy of a written file: where the file ended. The pages from there on are really PROT_NONE.
   uint64_t copied_end = kNoEnd;

@@ -9,6 +9,7 @@
 #include "runtime/fs/huge_pages.hpp"
 #include "runtime/fs/mapped_files.hpp"
 #include "runtime/fs/node_file.hpp"
+#include "runtime/memory/lent_pages.hpp"
 #include "runtime/memory/real_memory.hpp"
 #include "runtime/rdma.hpp"
 #include "runtime/sched/host.hpp"
@@ -93,6 +94,20 @@ long fit_to_huge_pages(Node* file, const Mapping& mapping, uint64_t& bytes, int&
   return grows ? resize_file(*file, mapping.offset + bytes) : 0;
 }
 
+uint64_t private_huge_pages_in(const AddressSpace& space, uint64_t begin, uint64_t end) {
+  uint64_t bytes = 0;
+  for (const Mapping& mapping : space.mappings()) {
+    if (mapping.is_huge && mapping.begin < end && mapping.end > begin)
+      bytes += std::min(mapping.end, end) - std::max(mapping.begin, begin);
+  }
+  return (bytes + kGuestHugePageBytes - 1) / kGuestHugePageBytes;
+}
+
+bool has_room_for_huge_pages(uint64_t hint, uint64_t bytes, int flags) {
+  const uint64_t replaced = flags & MAP_FIXED ? private_huge_pages_in(space(), hint, hint + bytes) : 0;
+  return are_huge_pages_free(bytes / kGuestHugePageBytes - replaced);
+}
+
 long sys_mmap(uint64_t hint, uint64_t bytes, int protection, int flags, int fd, uint64_t offset) {
   const int type = flags & MAP_TYPE;
   if (bytes == 0 || offset % kPageBytes != 0 || type == 0 || type > MAP_SHARED_VALIDATE) return -EINVAL;
@@ -110,7 +125,10 @@ long sys_mmap(uint64_t hint, uint64_t bytes, int protection, int flags, int fd, 
     if (commits && bytes > kHostMemoryBytes) return -ENOMEM;
     if (mapping.shared && bytes > kSharedBytesMax)
       return refuse("anonymous shared mapping over 1 GiB", -ENOMEM);
-    if (mapping.shared) file = make_shared_memory(bytes);
+    const uint64_t huge_pages = flags & MAP_HUGETLB ? bytes / kGuestHugePageBytes : 0;
+    if (huge_pages != 0 && !has_room_for_huge_pages(hint, bytes, flags)) return -ENOMEM;
+    if (mapping.shared) file = make_shared_memory(bytes, huge_pages);
+    mapping.is_huge = huge_pages != 0 && !mapping.shared;
     mapping.offset = 0;
   }
   mapping.file = file.get();
@@ -140,9 +158,11 @@ long sys_mremap(uint64_t address, uint64_t old_bytes, uint64_t bytes, int flags,
   if (!is_range(address, old_bytes) || !is_range(0, bytes) || bytes == 0) return -EINVAL;
   old_bytes = page_ceil(old_bytes);
   bytes = page_ceil(bytes);
+  take_back_idle_pages(address, address + old_bytes);
   const uint64_t kept = std::min(old_bytes, bytes);
   const Mapping* found = space().find(address);
   if (!found || found->end < address + kept) return -EFAULT;
+  if (found->is_huge && bytes > kept) return -EINVAL;
   if (bytes - kept > kHostMemoryBytes || !space().may_add(address, address + old_bytes)) return -ENOMEM;
   Mapping growth = *found;
   if (fixed) {
@@ -210,7 +230,11 @@ long advise(const Mapping& piece, int advice) {
 long advise_each(uint64_t address, uint64_t bytes, int advice) {
   const long verdict = check_mapped(address, bytes);
   if (!is_range(address, bytes)) return verdict;
-  for (const uint64_t end = page_ceil(address + bytes); address < end;) {
+  const uint64_t end = page_ceil(address + bytes);
+  // Linux too parts a program from the pinned pages that it discards.
+  advice == MADV_DONTNEED || advice == kDontNeedLocked ? take_back_pages(address, end)
+                                                       : take_back_idle_pages(address, end);
+  while (address < end) {
     const auto mappings = space().mappings();
     const auto next = std::ranges::upper_bound(mappings, address, {}, &Mapping::end);
     if (next == mappings.end() || next->begin >= end) break;
@@ -310,6 +334,12 @@ long sys_munlockall() {
 }
 
 }  // namespace
+
+uint64_t private_huge_pages() {
+  uint64_t pages = 0;
+  for (const AddressSpace& each : this_host().spaces) pages += private_huge_pages_in(each, 0, layout::kTop);
+  return pages;
+}
 
 long place_and_map(Mapping mapping, uint64_t hint, uint64_t bytes, int flags) {
   const long address = place(hint, bytes, flags);

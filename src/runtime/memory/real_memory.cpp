@@ -92,14 +92,17 @@ bool is_best_made(const Mapping& mapping, uint64_t blob_bytes) {
 
 class SharedMemory final : public File {
  public:
-  explicit SharedMemory(uint64_t bytes)
+  SharedMemory(uint64_t bytes, uint64_t huge_pages)
       : File(FileKind::kOther, O_RDWR),
         bytes_(bytes),
+        huge_pages_(huge_pages),
         pages_(static_cast<char*>(arena().allocate_pages(page_ceil(bytes)))) {
+    current.host->files->used_huge_pages += huge_pages_;
     punch();
   }
 
   ~SharedMemory() override {
+    current.host->files->used_huge_pages -= huge_pages_;
     punch();
     arena().free_pages(pages_, page_ceil(bytes_));
   }
@@ -114,7 +117,7 @@ class SharedMemory final : public File {
  private:
   void punch() { require(real_syscall(SYS_madvise, pages_, bytes_, MADV_REMOVE)); }
 
-  uint64_t bytes_;
+  uint64_t bytes_, huge_pages_;
   char* pages_;
 };
 
@@ -229,6 +232,8 @@ void discard_real(const Mapping& mapping) {
   require(real_syscall(SYS_madvise, mapping.begin, mapping.bytes(), MADV_DONTNEED));
 }
 
-FileRef make_shared_memory(uint64_t bytes) { return FileRef(new SharedMemory(bytes)); }
+FileRef make_shared_memory(uint64_t bytes, uint64_t huge_pages) {
+  return FileRef(new SharedMemory(bytes, huge_pages));
+}
 
 }  // namespace slowlight::runtime

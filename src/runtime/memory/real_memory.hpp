@@ -30,7 +30,8 @@ void move_real(uint64_t begin, uint64_t end, uint64_t destination);
 void stretch_real(uint64_t end, uint64_t new_end);
 void discard_real(const Mapping& mapping);  // as MADV_DONTNEED
 
-// Zeroed pages in the block, for an anonymous mapping that is shared with children.
-FileRef make_shared_memory(uint64_t bytes);
+// Zeroed pages in the block, for an anonymous mapping that is shared with children. While they last, they
+// take `huge_pages` from the host's pool.
+FileRef make_shared_memory(uint64_t bytes, uint64_t huge_pages = 0);
 
 }  // namespace slowlight::runtime

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "runtime/memory/address_space.hpp"
+#include "runtime/memory/lent_pages.hpp"
 #include "runtime/process/lifecycle.hpp"
 #include "runtime/process/limits.hpp"
 #include "runtime/sched/calls.hpp"
@@ -44,7 +45,7 @@ bool has_room_for_thread() {
 
 Process* fork_process(const clone_args& request) {
   Process& parent = this_process();
-  AddressSpace* space = request.flags & CLONE_VM ? parent.space : parent.space->fork();
+  AddressSpace* space = request.flags & CLONE_VM ? parent.space : fork_own_space();
   if (!space) return nullptr;
   if (space == parent.space) space->add_user();
   Process& child = create_process(*space);

@@ -166,3 +166,16 @@ end.setsockopt(SOL_PACKET, RX_RING, struct.pack("4I", 4096, 4, 2048, 8))
 sleep(2); print(*struct.unpack("II", end.getsockopt(SOL_PACKET, 6, 8)))"""
     output = run(lab, sender, reader, host={"nic_owner": "stack"})
     assert output.text(1) == "100 92\n" and output.summary["counters"]["drops_socket_full"] == 92
+
+
+def test_anonymous_huge_pages_come_from_the_pool(lab):
+    output = run(lab, """import os
+def state(): os.write(1, open("/sys/kernel/mm/hugepages/hugepages-2048kB/free_hugepages", "rb").read())
+for kind in mmap.MAP_PRIVATE, mmap.MAP_SHARED:
+    def mapped(pages): return mmap.mmap(-1, pages << 21, kind | 0x40000)  # MAP_HUGETLB
+    first = mapped(10); state()
+    try: mapped(7)
+    except OSError as error: print(error.strerror, flush=True)
+    if os.fork() == 0: second = mapped(6); state(); os._exit(0)
+    os.wait(); first.close(); state()""", host={"huge_pages": 16})
+    assert output.text(0) == "6\nCannot allocate memory\n0\n16\n" * 2

@@ -135,6 +135,10 @@ long sys_bpf(int command, GuestPtr<void> guest_attributes, uint32_t bytes) {
   if (command == BPF_OBJ_PIN) return pin(of_path);
   if (command == BPF_OBJ_GET) return get_pinned(of_path);
   if (const long error = refusal_of(command, attributes)) return error;
+  if (command == BPF_MAP_FREEZE) {  // the kernel does not learn how long a mapping lasts
+    const FileRef map = file_at(static_cast<int>(attributes.map_fd));
+    if (map && BpfFile::is_mapped_for_writing(*map)) return -EBUSY;
+  }
   const OtherCores other_cores(command, attributes);
   if (const long error = other_cores.check()) return error;
   const long result =

@@ -1,6 +1,7 @@
 #include "runtime/socket/linux/bpf_file.hpp"
 
 #include "runtime/memory/address_space.hpp"
+#include "runtime/sched/host.hpp"
 
 namespace slowlight::runtime {
 
@@ -21,6 +22,7 @@ long BpfFile::admit(Mapping& mapping, uint64_t bytes) {
   if (!mapping.shared) return -EINVAL;
   if (mapping.protection & PROT_EXEC) return -EACCES;
   if (const long error = library().call(LIBRARY_BPF_MAP, words_of(descriptor_->fd, &asked))) return error;
+  map_id_ = library().call(LIBRARY_BPF_MAP_ID, words_of(descriptor_->fd));
   mapping.is_read_only = asked.may_be_writable == 0;
   const uint64_t place =
       reinterpret_cast<uint64_t>(asked.memory) - plot::kernel_range(link::port().config.id).offset;
@@ -46,6 +48,19 @@ bool BpfFile::fill_hole(uint64_t offset) {
   Backing found;
   backing(offset, false, found);
   return found.memory != nullptr;
+}
+
+bool BpfFile::is_mapped_for_writing(const File& map) {
+  const long id = library().call(LIBRARY_BPF_MAP_ID, words_of(map.kernel_descriptor()));
+  // Of the kernel's files, only this class can be mapped as kOther.
+  const auto is_writer = [id](const Mapping& mapping) {
+    return mapping.file && !mapping.is_read_only && mapping.file->kind == FileKind::kOther &&
+           mapping.file->kernel_descriptor() >= 0 && static_cast<const BpfFile*>(mapping.file)->map_id_ == id;
+  };
+  for (const AddressSpace& space : this_host().spaces) {
+    if (id != 0 && std::ranges::any_of(space.mappings(), is_writer)) return true;
+  }
+  return false;
 }
 
 long BpfFile::forward(long number, CallWords words, OwnMemory own) {

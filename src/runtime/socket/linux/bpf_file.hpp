@@ -23,6 +23,9 @@ class BpfFile : public File {
   long backing(uint64_t offset, bool shared_write, Backing& backing) override;
   bool fill_hole(uint64_t offset) override;
 
+  // Whether any process has a mapping of this map that is or may become writable, by any descriptor.
+  static bool is_mapped_for_writing(const File& map);
+
  protected:
   // The first word becomes its descriptor.
   long forward(long number, CallWords words, OwnMemory own = {});
@@ -34,6 +37,7 @@ class BpfFile : public File {
   };
 
   KernelDescriptor* descriptor_;
+  long map_id_ = 0;  // once it has been mapped
   library_watched watched_{};
   char name_[LIBRARY_BPF_NAME_BYTES] = {};
   Vector<Extent> admitted_{arena()};

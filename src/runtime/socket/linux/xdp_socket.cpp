@@ -1,12 +1,9 @@
 // An AF_XDP socket, in Linux's copy mode.
-//
-// The kernel fills a UMEM while any process of the host runs, or none. So on registration the program's
-// pages move into the host's block, and become a shared mapping of it at the same addresses.
 #include <linux/if_xdp.h>
 #include <sys/socket.h>
 
-#include <cstring>
-
+#include "runtime/fd/descriptors.hpp"
+#include "runtime/memory/lent_pages.hpp"
 #include "runtime/memory/memory_calls.hpp"
 #include "runtime/memory/real_memory.hpp"
 #include "runtime/sched/host.hpp"
@@ -27,26 +24,8 @@ long refuse(std::string_view what) {
   return -EOPNOTSUPP;
 }
 
-// Of pages that may be written. They take no memory where they hold zeros.
-long share(uint64_t address, uint64_t bytes) {
-  if (bytes > kSharedBytesMax) return refuse("AF_XDP UMEM over 1 GiB");
-  const FileRef file = make_shared_memory(bytes);
-  Backing to;
-  file->backing(0, true, to);
-  for (uint64_t done = 0; done < bytes; done += kPageBytes) {
-    const auto page = guest_readable(GuestPtr<const uint64_t>(address + done), kPageBytes);
-    if (!page) return -EFAULT;
-    if (!std::ranges::all_of(std::span(page.data, kPageBytes / 8), std::logical_not{}))
-      memcpy(to.memory + done, page.data, kPageBytes);
-  }
-  return current.space->map({.begin = address,
-                             .end = address + bytes,
-                             .protection = PROT_READ | PROT_WRITE,
-                             .shared = true,
-                             .file = file.get()});
-}
-
 long place_in_block(uint64_t address, uint64_t bytes, Umem& umem) {
+  take_back_idle_pages(address, address + bytes);
   bool is_private = true;
   for (uint64_t at = address; at < address + bytes;) {
     const Mapping* part = current.space->find(at);
@@ -54,7 +33,8 @@ long place_in_block(uint64_t address, uint64_t bytes, Umem& umem) {
     is_private &= !part->shared;
     at = part->end;
   }
-  if (const long error = is_private ? share(address, bytes) : 0) return error;
+  if (is_private && bytes > kSharedBytesMax) return refuse("AF_XDP UMEM over 1 GiB");
+  if (const long error = is_private ? lend_pages(address, address + bytes) : 0) return error;
   const Mapping& mapping = *current.space->find(address);
   const bool is_anonymous =
       mapping.shared && mapping.file->kind == FileKind::kOther && mapping.file->kernel_descriptor() < 0;
@@ -77,10 +57,22 @@ class XdpSocket final : public BpfFile {
     if (registers.rax == __NR_setsockopt && static_cast<int>(words[1]) == SOL_XDP &&
         static_cast<int>(words[2]) == XDP_UMEM_REG)
       return register_umem(GuestPtr<const void>(words[3]), std::max(static_cast<int>(words[4]), 0));
+    if (registers.rax == __NR_bind) return bind(words);
     return forward(static_cast<long>(registers.rax), words);
   }
 
  private:
+  long bind(const CallWords& words) {
+    sockaddr_xdp address{};
+    const bool shares = copy_from_guest(&address, GuestPtr<const void>(words[1]), sizeof address) &&
+                        (address.sxdp_flags & XDP_SHARED_UMEM) != 0;
+    const FileRef owner = shares ? file_at(static_cast<int>(address.sxdp_shared_umem_fd)) : FileRef();
+    const long result = forward(__NR_bind, words);
+    // The kernel has seen that it is one of these.
+    if (result == 0 && owner) loan_ = static_cast<XdpSocket&>(*owner).loan_;
+    return result;
+  }
+
   long register_umem(GuestPtr<const void> guest, size_t given_bytes) {
     struct {
       uint64_t address, bytes, rest[2];
@@ -92,6 +84,7 @@ class XdpSocket final : public BpfFile {
       return -EINVAL;
     Umem umem;
     if (const long error = place_in_block(request.address, page_ceil(request.bytes), umem)) return error;
+    const Loan loan(*current.space->find(request.address));
     request.address = reinterpret_cast<uint64_t>(umem.memory);
     if (umem_at(umem.memory) == umems().end()) {
       umem.file->retain();
@@ -101,8 +94,11 @@ class XdpSocket final : public BpfFile {
     const long result = forward(__NR_setsockopt, words_of(0, SOL_XDP, XDP_UMEM_REG, &request, given_bytes),
                                 {region_of(std::span(&request, 1))});
     release_umem(umem.memory);
+    if (result == 0) loan_ = loan;
     return result;
   }
+
+  Loan loan_;  // of its UMEM
 };
 
 }  // namespace
