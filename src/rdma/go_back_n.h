@@ -15,14 +15,19 @@ struct go_back_n {
   bool has_timed_out;
 };
 
+// Of sixteen bits.
+static inline int64_t gbn_draw(const struct nic_device* d, const struct nic_connection* c) {
+  const uint64_t golden = 0x9e3779b97f4a7c15, key = (d->seed + (uint64_t)d->now + c->id) * golden;
+  return (int64_t)((key ^ key >> 32) * golden >> 48);
+}
+
 // InfiniBand lets a NIC take one to four timeouts to notice one. Were all NICs exact, senders that have lost
 // their packets together would repeat them together, and lose them again. So after a connection's first
 // timeout, each wait is drawn from one to two.
 static inline int64_t gbn_deadline(const struct go_back_n* g, const struct nic_device* d,
                                    const struct nic_connection* c) {
   if (!g->has_timed_out || c->timeout == NIC_NEVER) return d->now + c->timeout;
-  const uint64_t golden = 0x9e3779b97f4a7c15, key = (d->seed + (uint64_t)d->now + c->id) * golden;
-  return d->now + c->timeout + (int64_t)((key ^ key >> 32) * golden >> 48) * (c->timeout >> 16);
+  return d->now + c->timeout + gbn_draw(d, c) * (c->timeout >> 16);
 }
 
 static inline bool gbn_has_more(const struct go_back_n* g, const struct nic_connection* c) {

@@ -86,11 +86,19 @@ static inline int64_t law_reordering(struct nic_device* d, struct nic_connection
          (any->may_reorder ? 2 * (any->round_trip_peak - law_of(c)->quickest) : 0);
 }
 
+// It knows the fate of all that it has sent, and only its own pace keeps it from repeating the lost ones.
+// Probes would tell it nothing, and those of an incast's flows would take all the link.
+static inline bool law_only_waits(struct nic_connection* c) {
+  const struct sr_sender* sender = &((struct law_any_order*)law_delivery(c))->sender;
+  return sender->flying == 0 && sender->lost != 0 && law_of(c)->flow.window > 0;
+}
+
 static inline int64_t law_probe_at(struct nic_device* d, struct nic_connection* c) {
   const struct law_any_order* any = law_delivery(c);
-  if (c->acked == any->sender.next) return NIC_NEVER;
+  if (c->acked == any->sender.next || law_only_waits(c)) return NIC_NEVER;
   const int64_t wait = (any->round_trip_peak + law_reordering(d, c)) << (any->probes < 10 ? any->probes : 10);
-  return any->active_at + (wait < c->timeout ? wait : c->timeout);
+  const int64_t bounded = wait < c->timeout ? wait : c->timeout;
+  return any->active_at + bounded + any->spread * (bounded >> 16);
 }
 
 // Sets the times. The timer is only ever brought forward, which spares the NIC a change for each packet.
@@ -147,6 +155,7 @@ LAW_FLAT static void law_transmit(struct nic_device* d, struct nic_connection* c
   if (law.delivery == LAW_SELECTIVE) {
     struct law_any_order* any = law_delivery(c);
     if (c->acked == any->sender.next) any->silent_since = any->stalled_since = d->now;
+    if (law_only_waits(c)) any->silent_since = d->now;
     any->active_at = d->now;
     any->may_reorder |= packet.path != 0;
     packet.flags |= NIC_MAY_TRIM | (any->sender.lost != 0 ? NIC_WANTS_ACK : 0);
@@ -215,7 +224,11 @@ static inline void law_receive_in_any_order(struct nic_device* d, struct nic_con
   }
   if (in->kind != NIC_ACK) any->active_at = d->now;
   any->silent_since = d->now;
-  any->probes = 0;
+  // A probe finds room where no data does, so its answer alone ends no back-off. Flows that lose their
+  // packets together then try again apart.
+  any->is_answered = in->kind == SR_ANSWER && acknowledged == 0;
+  if (!any->is_answered) any->probes = any->stalls = 0;
+  any->spread = any->is_answered ? gbn_draw(d, c) : 0;
   if (is_ack) {
     struct law_event ack = law_take_untold(c);
     law_read_ack(d, c, &ack);
@@ -325,7 +338,14 @@ static inline void law_probe(struct nic_device* d, struct nic_connection* c) {
   struct law_any_order* any = law_delivery(c);
   // A flow that only waits for its own pace has tried nothing.
   const bool has_tried = law_of(c)->pacer.sent_at >= any->stalled_since;
-  if (d->now - any->silent_since >= c->timeout || (has_tried && d->now - any->stalled_since >= c->timeout)) {
+  if (any->is_answered) any->silent_since = d->now;  // the peer has not been asked since
+  any->is_answered = false;
+  any->spread = 0;
+  // A peer that answers, but to which no data gets through, is congested. Each retry then lasts twice as
+  // long.
+  const bool is_silent = d->now - any->silent_since >= c->timeout;
+  if (is_silent || (has_tried && (d->now - any->stalled_since) >> any->stalls >= c->timeout)) {
+    any->stalls += !is_silent && any->stalls < 7;
     any->silent_since = any->stalled_since = d->now;
     nic_timed_out(c->id);
   }

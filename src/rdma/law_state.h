@@ -15,7 +15,10 @@ struct law_any_order {
   int64_t active_at;        // when a packet or a probe last left, or a reply came that was no ACK
   int64_t silent_since;     // towards the queue pair's timeout: no reply has come,
   int64_t stalled_since;    // or none that shows data getting through
-  int64_t probes;           // since the last reply
+  int32_t probes;           // since data was last known to reach the peer,
+  uint8_t stalls;           // and timeouts since then in which it has answered
+  bool is_answered;         // the last probe
+  uint16_t spread;          // by which the next wait is longer, in 65,536ths
   int64_t shortfall;        // of the packets that were sent, and of which the `ack` hook has not been told
   int32_t untold;           // packets that other replies have acknowledged since the last ACK
   bool may_reorder;         // it has changed its path, or the peer has seen packets overtake

@@ -1,0 +1,22 @@
+"""The bundled transports finish an incast of 5,000 flows, and their probes leave the link to the data."""
+import pytest
+
+from baselines.test_own_paths import MARKING, SWITCHES, listing
+from harness import fat_tree
+
+FLOWS = 5000
+SOCKETS = {"transport": {}, "tcp": {}, "ndp": {"trim": {}},
+           "hpcc": {"telemetry": True, "shared_buffer": {"size": "32MB"}, "pfc": {}}}
+
+
+@pytest.mark.parametrize("guest, law, switch", [
+    ("rdma", "swift", {}), ("rdma", "nscc", {**MARKING, "trim": {}}),
+    *(("rdma", law, each) for law, each in SWITCHES.items()),
+    *((guest, None, each) for guest, each in SOCKETS.items())])
+def test_an_incast_of_5000_flows_finishes(lab, guest, law, switch):
+    output = lab.run(listing(lab, [(1 + flow % 50, 0, 20_000, 1000) for flow in range(FLOWS)], guest,
+                             topology=fat_tree(1, 1, 51, rate="25Gbps"), switch=switch, stop="10s",
+                             host={"rdma": {"transport": law}} if law else {},
+                             measure={"ports": "tor0>h0", "interval": "1s"}), "--threads", 1)
+    assert output.summary["flows"]["finished"] == FLOWS
+    assert sum(int(row["bytes"]) for row in output.table("ports.csv")) < 1.25 * FLOWS * 20_000
