@@ -26,9 +26,12 @@ constexpr uint32_t kFirstOwn = Messages::kLowestKey + 1, kShared = 1 << 23;  // 
 // for the sender's eight tries, of up to two timeouts each.
 constexpr int kLingeringTimeouts = 16;
 
-// Connections are made in batches, from this long to twice as long before they are needed. A host that
-// pauses makes them earlier by that much, or a flow would find none and wait for a timeout.
+// Connections are made in batches, from this long to twice as long before they are needed.
 constexpr Nanos kAhead = 200'000;
+
+// A flow that finds no queue pair waits for a timeout, and a host may stand still at any time. So a receiver
+// is ready for so many flows beyond those, however far off they are. With fresh bytes each takes megabytes.
+constexpr uint32_t kReceiversAhead = 1024, kFreshReceiversAhead = 4;
 
 // The list leaves it out if hosts have one NIC, whose addresses count up.
 uint32_t source_address(const Flow& flow) {
@@ -43,7 +46,6 @@ class RdmaPlayer {
       : host_(settings.index),
         options_(options),
         polls_(polls),
-        ahead_(kAhead + settings.longest_pause),
         player_(settings),
         groups_(settings, options.priority),
         messages_(settings, message_bytes) {
@@ -56,6 +58,8 @@ class RdmaPlayer {
     epoll_event event{EPOLLIN, {.ptr = nullptr}};
     if (const int starts = player_.starts_descriptor(); starts >= 0)
       must(epoll_ctl(epoll_, EPOLL_CTL_ADD, starts, &event), "epoll_ctl");
+    for (uint32_t i = 0; i < (settings.fresh_payload ? kFreshReceiversAhead : kReceiversAhead); ++i)
+      expect_next();
     prepare(player_.list().first_start(), 0);  // start-up is free until the clock is read
   }
 
@@ -67,7 +71,7 @@ class RdmaPlayer {
       for (; const Flow* flow = player_.take_due(now); was_busy = true) start(*flow);
       was_busy |= post_ahead();
       const Nanos next =
-          was_busy ? now : std::min(player_.next_start(), foreseen_ ? foreseen_->start - ahead_ : kNever);
+          was_busy ? now : std::min(player_.next_start(), foreseen_ ? foreseen_->start - kAhead : kNever);
       polls_ ? poll_until(next) : sleep_for(next - now);
     }
   }
@@ -167,15 +171,21 @@ class RdmaPlayer {
 
   // Makes the connections that are needed soon after `time`. Returns whether it has posted receives.
   bool prepare(Nanos time, Nanos now) {
-    while (foreseen_ && foreseen_->start - ahead_ - kAhead <= time) prepare_next(now);
+    while (foreseen_ && foreseen_->start - 2 * kAhead <= time) prepare_next(now);
     bool has_posted = false;
     for (Device* device : in_use_) has_posted |= device->post_receives();
     return has_posted;
   }
 
+  void expect_next() {
+    std::optional<Flow> flow = unexpected_.next();
+    while (flow && flow->dst != host_) flow = unexpected_.next();
+    if (flow) connection_for(*flow, false).expect(*flow);
+  }
+
   void prepare_next(Nanos now) {
     const Flow flow = *std::exchange(foreseen_, later_.next());
-    if (flow.dst == host_) connection_for(flow, false).expect(flow);
+    if (flow.dst == host_) expect_next();
     if (flow.src == host_) connection_for(flow, true);
     dismiss_receivers(now);
   }
@@ -262,14 +272,14 @@ class RdmaPlayer {
   const uint32_t host_;
   const PairOptions options_;
   const bool polls_;
-  const Nanos ahead_;
   const int epoll_ = must(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
   FlowPlayer player_;
   const Groups groups_;
   Messages messages_;
   std::set<std::pair<uint32_t, uint32_t>> keys_;  // of untouched memory, by NIC and group
-  std::optional<Flow> foreseen_;                  // the first that has no connection yet
+  std::optional<Flow> foreseen_;                  // the first that is not needed soon
   FlowList::Cursor later_ = player_.list().begin();
+  FlowList::Cursor unexpected_ = later_;  // behind the last that has its receiver
   std::array<std::unique_ptr<Device>, kNicsMax> devices_;
   std::vector<Device*> in_use_;
   std::unordered_map<End, Connection> connections_;

@@ -18,6 +18,7 @@
 
 #include "common/addresses.hpp"
 #include "common/reports.hpp"
+#include "tcp/peer.hpp"
 #include "tcp/sockets.hpp"
 #include "tcp/stream.hpp"
 
@@ -31,13 +32,6 @@ constexpr int kUnsentBytesMax = 12 << 10;
 // again after as many: the peer may not have started yet.
 constexpr Nanos kBriefTrips = 4;
 
-// Nobody knows when flows that wait for others will start, so some connections are kept ready for them: to a
-// peer at least and at most, and to all together. It takes a handshake to replace one.
-constexpr uint32_t kReserveMin = 2, kReserveMax = 16, kReserveOfHost = 64;
-
-// Beyond that, for the flows of which the list tells more.
-constexpr uint32_t kForetoldMax = 1024;
-
 // Flows that follow each other share connections, unless congestion holds them up. The extra ones for that
 // case are opened gradually, lest their handshakes be the congestion: some at once, then one for so many
 // flows.
@@ -48,6 +42,11 @@ constexpr uint32_t kExtrasAtOnce = 64, kFlowsPerExtra = 8;
 // they are idle.
 constexpr uint32_t kOpenMax = 16'384, kOrderlyClosesMax = 8192;
 
+// A host may stand still at any time. So unless --ahead is given, connections are also open for so many flows
+// beyond those that start soon, however far off they are. They are opened once the peers have had time to
+// start.
+constexpr uint32_t kFlowsAhead = 64;
+
 // Before a host's first flow, so many are opened between two looks for events.
 constexpr int kIdleRow = 16;
 
@@ -56,8 +55,13 @@ void leave_unfinished(uint32_t flow) { fprintf(stderr, "tcp: flow %u was broken 
 
 class TcpPlayer {
  public:
-  TcpPlayer(const Settings& settings, bool per_flow, Nanos ahead)
-      : settings_(settings), per_flow_(per_flow), ahead_(ahead), player_(settings), io_(settings, player_) {
+  TcpPlayer(const Settings& settings, bool per_flow, Nanos ahead, uint32_t flows_ahead)
+      : settings_(settings),
+        per_flow_(per_flow),
+        ahead_(ahead),
+        flows_ahead_(flows_ahead),
+        player_(settings),
+        io_(settings, player_) {
     const sockaddr_in address = own_address(settings, player_);
     set_option(listener_, SOL_SOCKET, SO_REUSEADDR, 1);
     must(bind(listener_, reinterpret_cast<const sockaddr*>(&address), sizeof address), "bind");
@@ -74,6 +78,7 @@ class TcpPlayer {
   void run() {
     std::array<epoll_event, 16> events;
     Nanos now = clock_now(), each = 0;  // what it takes to open one, once that is known
+    far_from_ = now + kBriefTrips * settings_.longest_round_trip();
     while (!player_.all_finished()) {
       if (now >= look_at_) look_ahead(now);
       while (Flow* flow = player_.take_due(now)) start(*flow, now);
@@ -94,30 +99,6 @@ class TcpPlayer {
   }
 
  private:
-  struct Peer {
-    uint32_t host = 0;
-    Nanos brief = 0;  // kBriefTrips of its round trips
-    uint32_t address = 0, own_address = 0;
-    uint64_t way = 0;
-    uint32_t unstarted = 0;         // flows to it
-    uint32_t expected = 0;          // those of them that start soon
-    uint32_t waiting = 0;           // and those that may, but wait for others
-    uint32_t twins = 0;             // waiting flows so far whose id follows the last one's, as in a burst
-    uint32_t timed = 0;             // and the other ones with a start of their own
-    std::list<Nanos> recent;        // the starts within `brief` of the last that was foreseen
-    uint32_t crowd = 0;             // the most of those so far
-    uint32_t open = 0, closed = 0;  // connections
-    uint32_t asked = 0;             // its entries in to_top_up_
-    Nanos last_start = 0;           // of the last waiting flow to be foreseen
-    uint32_t next_id = 0;           // after its id
-    bool has_waits = false;
-    std::list<int> opening;   // connections in their handshake, the oldest last
-    std::list<int> spare;     // open ones without a flow, the last used last
-    std::list<Flow*> queued;  // flows that found none spare
-
-    size_t unused() const { return opening.size() + spare.size(); }
-  };
-
   struct Refusal {
     Peer* peer;
     Flow* flow;  // null if the connection had none
@@ -138,36 +119,8 @@ class TcpPlayer {
     if (flow.waits && !std::exchange(peer.has_waits, true)) ++peers_with_waits_;
   }
 
-  void foresee(const Flow& flow, Peer& peer) {
-    ++(flow.waits ? peer.waiting : peer.expected);
-    if (flow.waits) {
-      const bool is_twin = std::exchange(peer.next_id, flow.id + 1) == flow.id;
-      const bool is_timed = std::exchange(peer.last_start, flow.start) != flow.start && !is_twin;
-      peer.twins += is_twin;
-      peer.timed += is_timed;
-      if (!is_timed) return;
-    }
-    while (!peer.recent.empty() && peer.recent.front() + peer.brief < flow.start) peer.recent.pop_front();
-    peer.recent.push_back(flow.start);
-    peer.crowd = std::max<uint32_t>(peer.crowd, peer.recent.size());
-  }
-
-  uint32_t reserve(const Peer& peer, uint32_t foretold) const {
-    const uint32_t share =
-        std::clamp(kReserveOfHost / std::max(peers_with_waits_, 1U), kReserveMin, kReserveMax);
-    return std::min(peer.waiting, std::clamp(foretold, share, kForetoldMax));
-  }
-
-  // Of unused connections: how many might be of use, and how many of those are no extras.
-  size_t wanted(const Peer& peer) const {
-    return peer.queued.size() + peer.expected + reserve(peer, peer.twins + peer.timed);
-  }
-  size_t needed(const Peer& peer) const {
-    return peer.queued.size() + peer.crowd + reserve(peer, peer.twins);
-  }
-
   void ask_to_top_up(Peer& peer) {
-    if (peer.unused() + peer.asked >= wanted(peer)) return;
+    if (peer.unused() + peer.asked >= peer.wanted(peers_with_waits_)) return;
     ++peer.asked;
     to_top_up_.push_back(&peer);
   }
@@ -178,7 +131,8 @@ class TcpPlayer {
       Peer& peer = *to_top_up_.front();
       to_top_up_.pop_front();
       --peer.asked;
-      if (peer.unused() < wanted(peer) && (peer.unused() < needed(peer) || take_extra()))
+      if (peer.unused() < peer.wanted(peers_with_waits_) &&
+          (peer.unused() < peer.needed(peers_with_waits_) || take_extra()))
         return connect_to(peer, now);
     }
   }
@@ -265,10 +219,35 @@ class TcpPlayer {
         look_at_ = std::min(look_at_, flow.start - ahead_);
         break;
       }
-      Peer& peer = peers_[way_of(flow)];
-      foresee(flow, peer);
-      ask_to_top_up(peer);
+      if (far_count_ == 0) foresee_next();
+      --far_count_;
+      expect(flow, peers_[way_of(flow)], now);
     }
+    if (!foreseen_) return;
+    if (now < far_from_) return void(look_at_ = std::min(look_at_, far_from_));
+    while (far_count_ < flows_ahead_) {
+      Peer* peer = foresee_next();
+      if (peer == nullptr) return;
+      ask_to_top_up(*peer);
+    }
+  }
+
+  // Null at the list's end.
+  Peer* foresee_next() {
+    const std::optional<Flow> flow = unforeseen_.next_from(settings_.index);
+    if (!flow) return nullptr;
+    Peer& peer = peers_[way_of(*flow)];
+    peer.foresee(*flow);
+    ++far_count_;
+    return &peer;
+  }
+
+  // A handshake from long before may have met a fault, and would be tried again only after a second.
+  void expect(const Flow& flow, Peer& peer, Nanos now) {
+    if (!flow.waits) --peer.far, ++peer.expected;
+    const bool is_stale = peer.spare.empty() && !peer.opening.empty() &&
+                          streams_[peer.opening.front()].opened_at + ahead_ < now;
+    is_stale ? connect_to(peer, now) : ask_to_top_up(peer);
   }
 
   void connect_to(Peer& peer, Nanos now) {
@@ -353,14 +332,18 @@ class TcpPlayer {
   const Settings& settings_;
   const bool per_flow_;
   const Nanos ahead_;
+  const uint32_t flows_ahead_;
   const int epoll_ = must(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
   const int listener_ = open_socket();
   Nanos first_start_ = 0;        // of any flow from or to this host
   Nanos look_at_ = 0;            // when look_ahead() next has work
   std::vector<Stream> streams_;  // by descriptor
   FlowPlayer player_;
-  std::optional<Flow> foreseen_;  // the first that is too far off to be counted
+  std::optional<Flow> foreseen_;  // the first that does not start soon
   FlowList::Cursor later_ = player_.list().begin();
+  FlowList::Cursor unforeseen_ = later_;
+  uint32_t far_count_ = 0;  // foreseen, of those that do not start soon
+  Nanos far_from_ = 0;
   std::unordered_map<uint64_t, Peer> peers_;  // by way_of()
   uint32_t peers_with_waits_ = 0;
   std::deque<Peer*> to_top_up_;                             // each entry may earn one connection
@@ -390,5 +373,7 @@ int main(int argc, char** argv) {
   }
   const guest::Nanos usual =
       std::max<guest::Nanos>(1'000'000, guest::kBriefTrips * settings.longest_round_trip());
-  guest::TcpPlayer(settings, per_flow != 0, ahead_us != 0 ? guest::Nanos{ahead_us} * 1000 : usual).run();
+  guest::TcpPlayer(settings, per_flow != 0, ahead_us != 0 ? guest::Nanos{ahead_us} * 1000 : usual,
+                   ahead_us != 0 ? 0 : guest::kFlowsAhead)
+      .run();
 }

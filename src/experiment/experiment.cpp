@@ -171,14 +171,13 @@ void add_fastest_hint(const Topology& topology, Experiment& experiment) {
     program.env.try_emplace("SLOWLIGHT_FASTEST_BPS", std::to_string(fastest.bits_per_second));
 }
 
-// The priorities at which switches pause and neither drop nor reorder, so that RDMA needs a long timeout.
-// Faults have no say: one that strikes no packet must change no flow.
+// The priorities at which switches pause, so that RDMA needs a long timeout. Neither faults nor routing have
+// a say: a baseline and its rivals must run the same player.
 void add_lossless_hint(Experiment& experiment) {
   if (!experiment.traffic || !experiment.host.rdma) return;
   uint8_t priorities = UINT8_MAX;
   for (const TierSettings& tier : experiment.switches.tiers) {
-    if (!tier.ports.empty())
-      priorities &= tier.pfc && tier.routing == Routing::kEcmp ? tier.pfc->priorities : 0;
+    if (!tier.ports.empty()) priorities &= tier.pfc ? tier.pfc->priorities : 0;
   }
   if (priorities == 0) return;
   for (ProgramSettings& program : experiment.programs)

@@ -184,8 +184,9 @@ def test_tcp_plays_no_flow_late_for_the_connections_of_later_ones(lab, traffic):
 @pytest.mark.parametrize("starts_us", [[1200, 1400, 1410], [1200]], ids=["others are open", "none is"])
 def test_tcp_lets_no_flow_wait_for_a_syn_that_was_lost_ahead_of_it(lab, starts_us):
     faults = [{"link": "tor0<>h1", "down": True, "at": "150us", "until": "250us"}]
-    output = lab.run(experiment(player("tcp"), topology=fat_tree(1, 1, 2, latency="1us"), faults=faults,
-                                traffic=write_flows(lab, [f"0,1,1000,{us}000" for us in starts_us])))
+    output = lab.run(experiment(player("tcp", "--ahead", 1000), topology=fat_tree(1, 1, 2, latency="1us"),
+                                traffic=write_flows(lab, [f"0,1,1000,{us}000" for us in starts_us]),
+                                faults=faults))
     assert output.summary["packets"]["dropped"] >= 1
     assert slowdowns(output)[-1] < (1.2 if len(starts_us) > 1 else 3.2)
 
