@@ -83,7 +83,7 @@ A `rate` fault does not: a run with the fault and one without keep one yardstick
 
 Where there are several paths of fewest hops, the flow has them all at once. The first packet takes the quickest. The others take only as long as the slower host's link needs,
 or as all the packets need at the most that the paths carry together. So with hosts of 100 Gb/s and four uplinks of 25, a lone flow has a slowdown near 1 if it is sprayed, and near 4 under ECMP.
-In a graph, the detours that its `down` faults bring about count too, if they are quicker. Whatever else a fault costs shows as slowdown.
+[Each path has its own latency](bugs/ideal-mixes-the-best-of-two-paths.md). [No fault counts](bugs/later-fault-changes-earlier-slowdown.md), so whatever one costs shows as slowdown.
 
 A job's ideal is the later of two times: that of its last flow by this formula, and that in which the busiest host's link carries all the job's
 bytes, none before its flow could begin, plus a minimal packet's latency. Other sharing is not counted, so oversubscription shows as slowdown.

@@ -13,6 +13,9 @@ measure: {ports: all, goodput: all, goodput_by: pair, interval: 20us}
 
 vars: {mine: minimal}
 
+# Every variant has the NIC's delays, so that a flow has one ideal in all.
+host: {rdma: {transport: swift}}
+
 programs: [{run: [rdma, "{index}", "{flows}"]}]
 
 # Each has the switches that it was designed for.

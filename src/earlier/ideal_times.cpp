@@ -20,7 +20,29 @@ Spreads spreads_by_routing(const Experiment& experiment, const Topology& topolog
   return [&](NodeId at) { return experiment.switches.of(topology, at).routing != Routing::kEcmp; };
 }
 
+std::vector<std::vector<LinkId>> outages_of(const std::vector<Fault>& faults) {
+  std::set<std::vector<LinkId>> outages;
+  for (const Fault& change : faults) {
+    for (const VirtualTime moment : {change.from, change.until}) {
+      if (!change.reroutes() || moment == kNever) continue;
+      std::set<LinkId> down;
+      for (const Fault& fault : faults) {
+        if (fault.reroutes() && fault.covers(moment + change.reroute - fault.reroute))
+          down.insert(fault.links.begin(), fault.links.end());
+      }
+      if (!down.empty()) outages.emplace(down.begin(), down.end());
+    }
+  }
+  return {outages.begin(), outages.end()};
+}
+
 }  // namespace
+
+// A detour in a tree crosses the same tiers and more, so it is never quicker.
+IdealRules model_14_ideals(const Experiment& experiment, const Topology& topology, Spreads spreads) {
+  return {std::move(spreads), outages_of(topology.fat_tree() ? std::vector<Fault>() : experiment.faults),
+          true};
+}
 
 void keep_one_backlog(SharedLink& link, uint32_t model) {
   if (model == 10 || link.backlogs.size() < 2) return;
@@ -32,11 +54,12 @@ void keep_one_backlog(SharedLink& link, uint32_t model) {
 
 RoutedIdeals::RoutedIdeals(const Experiment& experiment, const Topology& topology, uint32_t model,
                            Spreaders known)
-    : IdealTimes(experiment, topology, spreads_by_routing(experiment, topology, model)),
+    : IdealTimes(experiment, topology,
+                 model_14_ideals(experiment, topology, spreads_by_routing(experiment, topology, model))),
       experiment_(experiment),
       topology_(topology),
       model_(model),
-      all_paths_(experiment, topology),
+      all_paths_(experiment, topology, model_14_ideals(experiment, topology)),
       routing_changes_(routing_changes(experiment.faults)),
       growth_(topology.hosts()),
       spreaders_(std::move(known)) {}

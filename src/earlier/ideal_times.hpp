@@ -27,6 +27,10 @@ struct Spreaders {
   std::set<size_t> programs;  // places in the experiment's
 };
 
+// Up to model 14 the detours of all faults counted, and a flow had its quickest path's latency on every
+// other.
+IdealRules model_14_ideals(const Experiment& experiment, const Topology& topology, Spreads spreads = {});
+
 // Before model 10 a link knew one backlog: the last, the one just added, or both from the earlier start.
 void keep_one_backlog(SharedLink& link, uint32_t model);
 

@@ -1,7 +1,6 @@
 #include "experiment/ideal_time.hpp"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "experiment/round_trips.hpp"
@@ -55,29 +54,39 @@ Duration time_between_switches(const PathSurvey& survey, const Train& train, Rat
                   saturating_sum(first_but_slowest, transfer_time(*survey.spread_rate, cut_bytes)));
 }
 
-std::vector<std::vector<LinkId>> outages_of(const std::vector<Fault>& faults) {
-  std::set<std::vector<LinkId>> outages;
-  for (const Fault& change : faults) {
-    for (const VirtualTime moment : {change.from, change.until}) {
-      if (!change.reroutes() || moment == kNever) continue;
-      std::set<LinkId> down;
-      for (const Fault& fault : faults) {
-        if (fault.reroutes() && fault.covers(moment + change.reroute - fault.reroute))
-          down.insert(fault.links.begin(), fault.links.end());
-      }
-      if (!down.empty()) outages.emplace(down.begin(), down.end());
-    }
+// A flow cannot have a near path's latency together with a far one's rate. So this is another bound on the
+// same time. It leaves out the first packet, and each path's slowest link.
+Duration time_over_steps(const PathSurvey& survey, const Train& train, Rate host_rate) {
+  if (survey.steps.empty()) return {};
+  Duration forwarding = Duration::max();
+  for (const PathCost& path : survey.quickest) {
+    forwarding = std::min(forwarding, path.crossing(train.first_ip_bytes) - path.latency -
+                                          path.slowest.serialization(train.first_ip_bytes));
   }
-  return {outages.begin(), outages.end()};
+  // With each further step the flow takes the mean of their latencies, weighted by their rates.
+  Duration least = Duration::max();
+  Rate rate{0};
+  __int128_t weighted_ps = 0;
+  for (const MaxFlow::Step& step : survey.steps) {
+    if (step.latency >= least || rate == host_rate) break;
+    const uint64_t more =
+        std::min(step.rate.bits_per_second, host_rate.bits_per_second - rate.bits_per_second);
+    rate.bits_per_second += more;
+    weighted_ps += __int128_t{more} * to_ps(step.latency);
+    least = saturating_sum(Duration{static_cast<int64_t>(weighted_ps / rate.bits_per_second)},
+                           transfer_time(rate, train.further_full_bytes));
+  }
+  return saturating_sum(forwarding, least);
 }
 
-// These two are of a sender and a receiver together.
+// Of a sender and a receiver together.
 Duration socket_delays(const HostSettings& host) { return host.net.tx_delay + host.net.rx_delay; }
+
+}  // namespace
+
 Duration least_host_delays(const HostSettings& host) {
   return host.rdma ? 2 * host.rdma->pcie_delay : socket_delays(host);
 }
-
-}  // namespace
 
 Duration time_between_switches(const PathSurvey& survey, uint64_t bytes, uint32_t packet_bytes,
                                Rate host_rate) {
@@ -98,11 +107,8 @@ Duration round_trip(const Experiment& experiment, const Topology& topology, NicI
          2 * socket_delays(experiment.host);
 }
 
-// A detour in a tree crosses the same tiers and more, so it is never quicker.
-EmptyNetwork::EmptyNetwork(const Experiment& experiment, const Topology& topology, Spreads spreads)
-    : experiment_(experiment), topology_(topology), spreads_(std::move(spreads)) {
-  if (!topology.fat_tree()) outages_ = outages_of(experiment.faults);
-}
+EmptyNetwork::EmptyNetwork(const Experiment& experiment, const Topology& topology, IdealRules rules)
+    : experiment_(experiment), topology_(topology), rules_(std::move(rules)) {}
 
 const std::vector<PathSurvey>& EmptyNetwork::surveys(NicId source, NicId destination) {
   const Node &from = topology_.node(topology_.uplink(source).to),
@@ -112,13 +118,13 @@ const std::vector<PathSurvey>& EmptyNetwork::surveys(NicId source, NicId destina
                                             : uint64_t{from.rack} << 32 | to.rack;
   if (!surveyor_ || surveyor_->bytes_kept() > kSurveyorBytesMax) {
     surveys_.clear();
-    surveyor_.emplace(topology_, experiment_.switches, outages_, spreads_);
+    surveyor_.emplace(topology_, experiment_.switches, rules_.outages, rules_.spreads);
   }
   if (surveys_.size() == kSurveysKeptMax) surveys_.clear();
   std::vector<PathSurvey>& found = surveys_[key];
   if (!found.empty()) return found;
   found.push_back(surveyor_->survey(source, destination));
-  for (size_t outage = 0; outage < outages_.size(); ++outage) {
+  for (size_t outage = 0; outage < rules_.outages.size(); ++outage) {
     if (const auto detours = surveyor_->survey_detours(source, destination, outage))
       found.push_back(*detours);
   }
@@ -131,8 +137,10 @@ Duration EmptyNetwork::one_way(NicId source, NicId destination, uint64_t bytes, 
   const Train train(bytes, packet_bytes);
   const Rate host_rate = std::min(topology_.uplink(source).rate, topology_.uplink(destination).rate);
   Duration between = Duration::max();
-  for (const PathSurvey& survey : surveys(source, destination))
-    between = std::min(between, time_between_switches(survey, train, host_rate));
+  for (const PathSurvey& survey : surveys(source, destination)) {
+    const Duration over_steps = rules_.mixes_paths ? 0ns : time_over_steps(survey, train, host_rate);
+    between = std::min(between, std::max(time_between_switches(survey, train, host_rate), over_steps));
+  }
   return saturating_sum(
       between, in_hosts + at_the_ends(experiment_, topology_, source, destination, train.first_ip_bytes));
 }
@@ -192,10 +200,10 @@ VirtualTime SharedLink::all_done() const {
   return backlogs.empty() ? kTimeZero : later_by(free_at(joined(backlogs, kNever).back()), latency);
 }
 
-IdealTimes::IdealTimes(const Experiment& experiment, const Topology& topology, Spreads spreads)
+IdealTimes::IdealTimes(const Experiment& experiment, const Topology& topology, IdealRules rules)
     : traffic_(experiment.traffic.value()),
       topology_(topology),
-      network_(experiment, topology, std::move(spreads)),
+      network_(experiment, topology, std::move(rules)),
       passages_(traffic_) {}
 
 // A minimal packet's time, but for one of the hosts' links.

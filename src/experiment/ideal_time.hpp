@@ -1,5 +1,5 @@
 // How long a flow takes on an empty network: the yardstick of slowdown. It follows from the network and the
-// flow alone, and so is the same under every transport and every routing.
+// flow alone, and so is the same under every transport, every routing and every fault.
 //
 // The bytes travel as UDP datagrams of the full MTU, back to back, over all paths of fewest hops together. On
 // one path the time is that of all of them on the slowest link, one packet on each other link, and every
@@ -19,6 +19,9 @@ namespace slowlight {
 
 inline constexpr uint32_t kUdpHeaderBytes = 28;  // with IP's
 
+// What the ideal spends in a sender and a receiver together.
+Duration least_host_delays(const HostSettings& host);
+
 // A packet's time from NIC to NIC, less what it spends between their switches.
 Duration at_the_ends(const Experiment& experiment, const Topology& topology, NicId source, NicId destination,
                      uint32_t ip_bytes);
@@ -32,10 +35,17 @@ Duration round_trip(const Experiment& experiment, const Topology& topology, NicI
 Duration time_between_switches(const PathSurvey& survey, uint64_t bytes, uint32_t packet_bytes,
                                Rate host_rate);
 
+// The defaults are today's. Earlier models had others.
+struct IdealRules {
+  Spreads spreads;
+  std::vector<std::vector<LinkId>> outages;  // each a set of links, whose detours count if they are quicker
+  bool mixes_paths = false;                  // all have the latency of the quickest
+};
+
 // Remembers what it has found of the paths, so each thread needs its own.
 class EmptyNetwork {
  public:
-  EmptyNetwork(const Experiment& experiment, const Topology& topology, Spreads spreads = {});
+  EmptyNetwork(const Experiment& experiment, const Topology& topology, IdealRules rules = {});
 
   // From the send call until the last byte can be read.
   Duration one_way(NicId source, NicId destination, uint64_t bytes) {
@@ -51,14 +61,13 @@ class EmptyNetwork {
   // Of a full packet and a minimal reply, between the hosts that are farthest apart.
   Duration longest_round_trip();
 
-  // The whole network's, and then those of the detours that faults bring about.
+  // The whole network's, and then those of the rules' outages.
   const std::vector<PathSurvey>& surveys(NicId source, NicId destination);
 
  private:
   const Experiment& experiment_;
   const Topology& topology_;
-  std::vector<std::vector<LinkId>> outages_;  // each set of links that routing avoids at some time
-  Spreads spreads_;
+  IdealRules rules_;
   std::optional<PathSurveyor> surveyor_;
   std::unordered_map<uint64_t, std::vector<PathSurvey>> surveys_;
 };
@@ -95,7 +104,7 @@ struct IdealFlow {
 class IdealTimes {
  public:
   // Only for an experiment with traffic.
-  IdealTimes(const Experiment& experiment, const Topology& topology, Spreads spreads = {});
+  IdealTimes(const Experiment& experiment, const Topology& topology, IdealRules rules = {});
   virtual ~IdealTimes() = default;
 
   // Takes every flow of the experiment, in order.

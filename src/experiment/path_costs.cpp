@@ -48,6 +48,7 @@ PathKinds::Kind PathKinds::join(const std::vector<Branch>& branches, bool spread
     const Paths& onward = (*this)[branch.onward];
     for (const PathCost& path : onward.quickest) keep_quickest(all.quickest, after(branch, path));
     all.spread |= onward.spread;
+    all.latency_max = std::max(all.latency_max, branch.latency + onward.latency_max);
     const uint64_t rate = std::min(branch.rate.bits_per_second, onward.rate_max);
     all.rate_max = spreads ? std::min(all.rate_max + branch.links * rate, Paths::kAnyRate)
                            : std::max(all.rate_max, rate);

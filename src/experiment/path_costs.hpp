@@ -29,6 +29,7 @@ struct Paths {
   uint64_t rate_max = 0;           // in bits a second, counting a link twice if two paths share it
   bool spread = false;             // some switch on the way may spread one flow over several links
   std::vector<PathCost> quickest;  // among them is the quickest for every size of flow
+  Duration latency_max{};          // of any path
 
   auto operator<=>(const Paths&) const = default;
 };

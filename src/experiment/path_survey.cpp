@@ -92,11 +92,19 @@ PathSurvey PathSurveyor::survey(Toward& routes, NodeId from) {
   if (!paths.spread) return {paths.quickest};
   const Rate widest = std::ranges::max_element(paths.quickest, {}, &PathCost::slowest)->slowest;
   const Rate enough = std::min(fastest_nic_, Rate{paths.rate_max});
-  if (widest >= enough) return {paths.quickest, widest};
   const auto exits_of = [&](NodeId at) {
     return MaxFlow::Exits{next_links(routes, at), kinds_[routes.kinds[index_of(at)]].rate_max};
   };
-  return {paths.quickest, max_flow_.between(from, topology_.uplink(routes.destination).to, enough, exits_of)};
+  const NodeId to = topology_.uplink(routes.destination).to;
+  PathSurvey found{paths.quickest, widest >= enough ? widest : max_flow_.between(from, to, enough, exits_of)};
+  const Rate all = std::min(*found.spread_rate, enough);
+  const Duration least = std::ranges::min_element(paths.quickest, {}, &PathCost::latency)->latency;
+  const auto suffices = [&](const PathCost& path) { return path.latency == least && path.slowest >= all; };
+  if (least == paths.latency_max || std::ranges::any_of(paths.quickest, suffices)) return found;
+  found.steps = max_flow_.by_latency(from, to, all, exits_of, [&](const Link& link) {
+    return link.latency + switches_.latency_of(topology_.node(link.to).tier);
+  });
+  return found;
 }
 
 PathSurvey PathSurveyor::survey(NicId source, NicId destination) {

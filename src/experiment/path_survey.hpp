@@ -19,6 +19,9 @@ struct PathSurvey {
   // If there are several paths: the most that they carry together. It is left at the rate of the fastest NIC
   // or path, beyond which it makes no flow quicker.
   std::optional<Rate> spread_rate;
+
+  // Only if the paths of the least latency cannot carry that: what slower ones add.
+  std::vector<MaxFlow::Step> steps;
 };
 
 // Whether a flow may leave a switch by several links at once. If this is empty, it may leave all so.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "topology/topology.hpp"
 
@@ -21,6 +22,18 @@ class MaxFlow {
   // No more than `enough`.
   Rate between(NodeId from, NodeId to, Rate enough, const ExitsOf& exits_of);
 
+  // What paths of one latency add to the most that all quicker ones carry. By any time, the bytes that can
+  // have come are those of these steps, each from its latency on (Ford and Fulkerson's flows over time).
+  struct Step {
+    Duration latency;
+    Rate rate;
+  };
+  using LatencyOf = std::function<Duration(const Link&)>;
+
+  // Ascending, until they carry `enough`. The exits must form no cycle.
+  std::vector<Step> by_latency(NodeId from, NodeId to, Rate enough, const ExitsOf& exits_of,
+                               const LatencyOf& latency_of);
+
  private:
   // A switch is two vertices, an even one and the next, with its `rate_max` between them.
   struct Vertex {
@@ -34,12 +47,16 @@ class MaxFlow {
     uint32_t to;
     uint32_t previous;  // of the same vertex
     uint64_t room;
+    const Link* link;  // null inside a switch
   };
 
   uint32_t vertex_of(NodeId node);
-  void add_arc(uint32_t from, uint32_t to, uint64_t capacity);
+  void add_arc(uint32_t from, uint32_t to, uint64_t capacity, const Link* link = nullptr);
   void explore(uint32_t vertex, const ExitsOf& exits_of);
   bool find_path(uint32_t search, const ExitsOf& exits_of);
+  std::optional<Duration> find_quickest_path(const LatencyOf& latency_of);
+  void begin(NodeId from, NodeId to);
+  uint64_t fill_path(uint64_t most);
 
   const Topology& topology_;
   std::vector<uint32_t> vertex_by_switch_;
