@@ -36,7 +36,6 @@ struct Conversation {
 // By pair of hosts, from when until when each of its flows was under way.
 using PairSpans = std::map<std::pair<int64_t, int64_t>, std::vector<std::pair<int64_t, int64_t>>>;
 
-// Where a run has flows, what goes between other pairs of hosts is only their acknowledgements.
 std::optional<PairSpans> pairs_with_flows(const Path& folder, const json& summary) {
   if (summary.at("flows").is_null()) return std::nullopt;
   PairSpans pairs;
@@ -96,12 +95,14 @@ void add_goodput(const Path& folder, const verify::Settings& settings, const jso
   end_ns = std::min(end_ns, known_ns);
   const auto pairs =
       is_running ? std::nullopt : pairs_with_flows(folder, summary);  // flows.csv is behind then
+  // Up to model 10, the table had the acknowledgements of players too.
+  const bool has_answers = pairs && summary.value("model", 1) <= 10;
   std::vector names{"goodput.csv"};
   if (is_running && !goodput_unknown_from(folder, kGoodputDraftName)) names.push_back(kGoodputDraftName);
   const auto for_each_row = [&](const auto& visit) {
     for (const char* name : names) {
       for (TableReader row = goodput_of(folder, name); row.next() && row.integer(0) < known_ns;) {
-        if (const Conversation which(row); !pairs || pairs->contains(which.hosts())) visit(which, row);
+        if (const Conversation which(row); !has_answers || pairs->contains(which.hosts())) visit(which, row);
       }
     }
   };
@@ -127,7 +128,7 @@ void add_goodput(const Path& folder, const verify::Settings& settings, const jso
     if (const auto own = drawn.find(which); own != drawn.end()) own->second[point] += gbps;
   });
   json& goodput = figures["goodput"] = time.axis();
-  goodput.update({{"total", time.means(total)}, {"count", bytes.size()}, {"is_unfiltered", is_running}});
+  goodput.update({{"total", time.means(total)}, {"count", bytes.size()}, {"is_draft", is_running}});
   if (pairs) goodput["fairness"] = fairness_over_time(folder, time, *pairs, receivers, known_ns);
   for (const auto& [which, sums] : drawn) {
     std::string name = fmt::format("h{} to h{}", which.source, which.destination);

@@ -9,6 +9,7 @@
 #include "report/flow_figures.hpp"
 #include "report/job_figures.hpp"
 #include "report/sweep_figures.hpp"
+#include "report/yardsticks.hpp"
 
 extern "C" const char slowlight_report_head[], slowlight_report_script[], slowlight_report_plotly[];
 
@@ -85,6 +86,7 @@ json comparison_of(const std::vector<RunGroup>& groups, const Gaps& gaps, const 
                    bool needs_rates) {
   auto classes = std::async(std::launch::async, flow_figures, std::cref(groups));
   json data;
+  const std::vector<std::string> yardsticks = yardsticks_of(groups);
   for (const RunGroup& group : groups) {
     json runs = json::array();
     for (const ReportedRun& run : group.runs) runs.push_back(run.figures);
@@ -102,6 +104,7 @@ json comparison_of(const std::vector<RunGroup>& groups, const Gaps& gaps, const 
     if (label.empty()) label = groups.size() == 1 ? lone_label : "complete runs";
     data["groups"].push_back({{"label", label},
                               {"parts", parts},
+                              {"yardstick", yardsticks[&group - groups.data()]},
                               {"runs", runs},
                               {"means", sweep_figures(group, needs_rates)},
                               {"gaps", gaps.beside(group)}});

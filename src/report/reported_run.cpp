@@ -9,6 +9,7 @@
 #include "base/guest_paths.hpp"
 #include "base/percent_escape.hpp"
 #include "experiment/document.hpp"
+#include "experiment/ideal_time.hpp"
 #include "experiment/rdma_defaults.hpp"
 #include "experiment/switch_groups.hpp"
 #include "experiment/taken_defaults.hpp"
@@ -199,6 +200,10 @@ ReportedRun read_run(const Path& folder, std::optional<int64_t> flow) try {
     return snapshot ? nlohmann::json::array() : audit_of(folder, jobs);
   });
   identify(run);
+  if (experiment && experiment->traffic) {
+    run.ideal_terms = {fmt::format("{} ns in the hosts", to_ns(least_host_delays(experiment->host))),
+                       fmt::format("an MTU of {}", experiment->topology.mtu)};
+  }
   if (experiment) note_data_files(run, std::move(*experiment));
   run.load = played_load(folder, run.summary);
   if (!run.is_aborted()) run.flows = read_flow_samples(tables, run.summary);

@@ -20,7 +20,8 @@ struct ReportedRun {
   std::optional<Path> sweep;                    // whose table lists it
   RunSettings row;                              // its values there, but for the seed
   PlayedLoad load;
-  nlohmann::json figures;  // its own part of the page
+  std::vector<std::string> ideal_terms;  // see yardsticks.hpp; none without traffic
+  nlohmann::json figures;                // its own part of the page
   std::map<std::string, FlowSamples>
       flows;  // by class. An aborted run has none: they were cut short by chance
 

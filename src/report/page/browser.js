@@ -102,7 +102,7 @@ async function draw(plot, {panels, traces, xaxis, yaxis, notes, ticksFor, hasLeg
   let legendHeight = hasLegendBeside ? 0 : 30;
   await Plotly.newPlot(
       plot, traces, {...style, ...layoutFor(plot.clientWidth, legendHeight, xaxis, yaxis)},
-      {displayModeBar: false});
+      {displayModeBar: false, doubleClick: 'reset'});  // else a second one lets the legend move the axes
   const zoomed = (axis, {range, dtick, tickvals, ticktext, autorange}) =>
       ({...axis, range, dtick, tickvals, ticktext, autorange});
   const arrange = () => Plotly.relayout(

@@ -34,18 +34,19 @@ const jaggedLineOf = i => ({...lineOf(i), dash: lineOf(Math.floor(i / COLOURS.le
 let panelKey;
 const panelPartOf = group => data.groups[group].parts.find(part => part.key === panelKey);
 const panelOf = group => panelPartOf(group)?.text ?? '';
+const slowdownPanelOf = group => joined([panelOf(group), data.groups[group].yardstick]);
 const nameOf = group =>
     joined(data.groups[group].parts.filter(part => part.key !== panelKey).map(part => part.text)) ||
     data.groups[group].label;
 const colourOf = group => distinct(data.groups.map((_, other) => nameOf(other))).indexOf(nameOf(group));
 
 // Sorts things that each have a `group` into panels, and gives `tracesOf` those of one.
-function panelsOf(things, tracesOf) {
+function panelsOf(things, tracesOf, titleOf = panelOf) {
   const amount = group => panelPartOf(group)?.amount ?? Number.MAX_VALUE;
   const titles =
-      distinct(things.map(thing => thing.group).sort((a, b) => amount(a) - amount(b)).map(panelOf));
+      distinct(things.map(thing => thing.group).sort((a, b) => amount(a) - amount(b)).map(titleOf));
   return titles.map(title => {
-    const own = things.filter(thing => panelOf(thing.group) === title);
+    const own = things.filter(thing => titleOf(thing.group) === title);
     return {title, traces: tracesOf(own), faults: own.flatMap(thing => thing.faults ?? [])};
   });
 }
@@ -204,6 +205,7 @@ function marksOf(panels, range, notes) {
   return marks;
 }
 
+// Plotly writes a zoom into the range that it is given, so no two axes may share one.
 const styledAxis = own => ({
   showline: true,
   linecolor: '#444',
@@ -212,6 +214,7 @@ const styledAxis = own => ({
   zeroline: false,
   automargin: true,
   ...own,
+  ...own.range ? {range: own.range.slice()} : {},
   title: {text: own.title ?? '', standoff: 8, font: {size: 14}},
 });
 

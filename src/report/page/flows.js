@@ -147,7 +147,7 @@ function slowdownPanels(series, which) {
         unfinished: slowdown.map(bin => bin.unfinished)
       },
     };
-  }).flatMap(trace => withOpenEnds(trace, top)));
+  }).flatMap(trace => withOpenEnds(trace, top)), slowdownPanelOf);
 }
 
 function addSlowdownTables(parent, series) {

@@ -248,7 +248,7 @@ function acrossScenarios(scenarios) {
   return scenarios.flatMap(
       ({name, groups}) =>
           groups
-              .map(({parts, means, gaps}) => {
+              .map(({parts, means, gaps, yardstick}) => {
                 const own = parts.filter(part => !isCommon(part));
                 const text =
                     joined([name, ...own.map(part => part.amount === null ? part.text : part.value)]);
@@ -256,6 +256,7 @@ function acrossScenarios(scenarios) {
                   parts: [{key: 'scenario', text, amount: null}, ...parts.filter(isCommon)],
                   means,
                   gaps,
+                  yardstick,
                   order: own[0]?.amount ?? 0
                 };
               })

@@ -18,7 +18,7 @@ function addStory(parent, run) {
   for (const [curves, title, column, unit, caption] of [
            [
              story.goodput, 'goodput', 'gbps', 'Goodput, Gb/s',
-             'Of all flows from its sender to its receiver. Inside UDP, repeats count too.'
+             'Of all flows from its sender to its receiver.'
            ],
            [
              story.rivals, 'other flows at its hosts', 'flows', 'Flows under way',

@@ -64,7 +64,7 @@ function whichPorts(runs) {
 
 function addGoodput(grid, runs) {
   const answers =
-      runs.some(run => run.goodput.is_unfiltered) ? ' A run under way is a draft, with acknowledgements and without late reports.' : '';
+      runs.some(run => run.goodput.is_draft) ? ' A run under way is a draft, without late reports.' : '';
   const each = `The mean over each ${stepOf(runs.map(run => run.goodput))}.${answers}`,
         yaxis = {title: 'Goodput, Gb/s'};
   const most = runs.map(run => run.goodput).reduce((a, b) => b.count > a.count ? b : a);

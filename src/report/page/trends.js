@@ -60,11 +60,12 @@ function arrangeAgainst(all, key) {
   const isAxisNamed = !isAmount && !rests.some(Boolean);
   const nameIn = group => joined(group.parts.filter(part => isAxisNamed || part.key !== key).map(part => part.text));
   const names = distinct(all.map(nameIn));
-  const places = groups.map(({means}, i) => {
+  const places = groups.map(({means, yardstick}, i) => {
     const colour = names.indexOf(nameIn(groups[i])),
           aside = rests[i] ? 0.7 * (lines.indexOf(labels[i]) - (lines.length - 1) / 2) / lines.length : 0;
     return {
       means,
+      yardstick,
       label: labels[i],
       colour,
       value: isAmount ? parts[i].value : parts[i].text,
@@ -156,11 +157,12 @@ function trendTrace(points, {key, texts}, column, top) {
 // `panelOfRow` gives the title of a row's panel, or false to leave the row out.
 function addTrend(grid, against, column, suffix, panelOfRow, isWantedIfZero) {
   const {name, axisTitle, scale} = describe(column);
+  const panelOfPlace = (place, row) => joined([panelOfRow(row), column.startsWith('slowdown') && place.yardstick]);
   const points = against.places.flatMap(
       place => place.means.filter(row => row.figures[column] && panelOfRow(row) !== false)
                    .map(row => ({
                           ...place,
-                          panel: panelOfRow(row),
+                          panel: panelOfPlace(place, row),
                           isTier: 'tier' in row,
                           seeds: row.seeds,
                           isUneven: row.has_cool_down && column + RATE in row.figures,
@@ -190,8 +192,9 @@ function addTrend(grid, against, column, suffix, panelOfRow, isWantedIfZero) {
       const line = own.filter(point => point.label === label);
       return trendTrace(texts ? line : withGaps(line, gaps), against, column, top);
     });
-    for (const {label, colour, means} of against.places) {
-      if (labels.includes(label) || !means.some(row => panelOfRow(row) === title)) continue;
+    for (const place of against.places) {
+      const {label, colour, means} = place, isHere = row => panelOfRow(row) !== false && panelOfPlace(place, row) === title;
+      if (labels.includes(label) || !means.some(isHere)) continue;
       labels.push(label);
       traces.push(remarkTrace(`${label}: no value`, 'circle', lineOf(colour).color));
     }

@@ -245,7 +245,7 @@ def test_a_run_under_way_has_the_goodput_of_its_unfinished_flows(lab):
     wait_until(lambda: draft.exists() and "\n300000," in draft.read_text())
     assert output.table("goodput.csv") == []
     goodput = data_of_report(lab, output.path)["groups"][0]["runs"][0]["goodput"]
-    assert 190 < goodput["total"][1] < 200 and goodput["is_unfiltered"]
+    assert 190 < goodput["total"][1] < 200 and goodput["is_draft"]
     output.process.terminate()
     output.process.wait()
     assert not draft.exists() and output.table("goodput.csv")
