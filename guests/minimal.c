@@ -47,7 +47,7 @@ static struct flow* flows;  // by start time, and so by id
 static size_t flow_count;
 static int sock, sender_reports, first_port = 7000, is_on_loopback;
 static FILE *completions, *starts;  // the second only if some flow of the run waits
-static FILE* new_bytes;             // only if this host's goodput is measured
+static FILE* new_bytes;             // only under Slowlight
 static int64_t load_from_ns, load_to_ns;
 static _Atomic int64_t carried_bytes;  // received between those times
 static _Atomic int64_t retransmissions, out_of_order;
@@ -181,7 +181,7 @@ static void take_packet(const struct packet* packet, int64_t size, struct sockad
   } else {
     if (packet->offset == before) flow->done_bytes += size;
     if (packet->kind == kData && packet->offset > before) ++out_of_order;
-    if (load_from_ns <= now && now < load_to_ns) carried_bytes += flow->done_bytes - before;
+    carried_bytes += (flow->done_bytes - before) * ((load_from_ns <= now) & (now < load_to_ns));
     if (new_bytes && flow->done_bytes > before)
       fprintf(new_bytes, "%ld,%u,%u,%u,%ld\n", now, flow->src, ntohs(from.sin_port),
               ntohs(flow->receiver.sin_port), size);

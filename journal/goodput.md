@@ -89,7 +89,7 @@ Now the player reports its new bytes by ports and time, and each report is place
 | Placing reports from the oldest bytes forward | Headers and repeats leave room in each interval, so the data drifts ever earlier. |
 | Final rows while the run goes on | A report may come at any time. A bound on that would lose a slow player's bytes, or depend on epochs. With no rows at all, a live report lost its figure, so there is a draft until the end. It was up to 23% too low, and so is a file of its own: every row of `goodput.csv` is final. |
 | Reporting the waste, and taking it off | It needs no owners, but a silent player's rows would look sound, and `homa` cannot count its waste. |
-| Asking each arrival's socket for its program | Linux's port does not tell it. The ports that others bind or connect to stand in; a client of theirs that does neither is missed beside a UDP player. |
+| Asking each arrival's socket for its program | Linux's port does not tell it. [The sockets' ports](bugs/unbound-client-has-no-goodput.md) stand in. |
 
 ## A silent player beside one that reports
 
@@ -99,7 +99,7 @@ Each program's rows are now kept apart. Where all players of datagrams have repo
 ## Messages that are not whole at the end
 
 `homa` at first reported only whole messages, of up to 1 MB. With the real module, a lone endless flow had 11% too few bytes in a window of 1 ms, and a run that `stop` cut short showed 1.45 MB of the 5.35 that had come.
-It now asks the module for the parts, once: at the window's end, or else at SIGTERM. Asking at every step would move the flows throughout, and an estimate from the stack's bytes would bring the repeats back.
+It now asks the module for the parts, once, at SIGTERM. It [no longer knows of a window](bugs/measuring-goodput-moves-flows.md). Asking at every step would move the flows throughout, and an estimate from the stack's bytes would bring the repeats back.
 
 ## A player's reports in full
 
@@ -112,14 +112,11 @@ A program that cannot tell when its bytes arrive, such as `homa`, writes `run,` 
 Otherwise the period gets the same share of its goodput, and `carried_load` is null if that takes out over a tenth. Beside it, only a player over TCP or SCTP can report such a period.
 
 A row counts in the interval of its time, up to what came from those ports in that interval. The rest counts in the intervals before, so reading late never shows more than the link carries.
-Bytes that have come but cannot be read yet belong in a last row, just before that window's end or at SIGTERM. `homa` asks its module for those, which takes a few calls' time.
+Bytes that have come but cannot be read yet belong in a last row, at SIGTERM. `homa` asks its module for those, which takes a few calls' time.
 
-For other programs, all that follows the UDP or IP header counts. Beside a player of the same protocol, that holds only for the UDP ports that they bind or connect to.
+For other programs, all that follows the UDP or IP header counts.
 
 Traffic is a *burst* if its flows all start together, wait for each other, or ask more than their senders' links can carry. If a sender gets a flow while it is busy with an earlier one,
 they must ask four times more.
 
 For a player that reports only the whole run, as `homa` does, it is a tenth too.
-
-`loads.csv` has `host,offered_bytes,goodput_bytes,carried_bytes` by receiver, and then `run_goodput_bytes` over the whole run, of which `run_opaque_bytes`
-did not come through the stack's TCP or SCTP, or a reliable queue pair.

@@ -1,6 +1,7 @@
 #include "common/reports.hpp"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <array>
@@ -23,30 +24,18 @@ struct {
   sighandler_t earlier_handler = SIG_DFL;
 } carried;
 
-// The sums of the step that began at `step_from`. Origins that meet in the table only make more rows.
+// The host takes the new rows before each of this thread's calls, if it has a use for them.
+constexpr int kNameRing = 0x534c;
+struct NewRow {
+  Nanos time;
+  Origin origin;
+  uint64_t bytes;
+};
 struct {
-  int fd = -1;
-  Nanos from = 0, to = 0, step = 0, step_from = 0;
-  std::array<std::pair<Origin, uint64_t>, 61> sums{};
-} fresh;
-
-void write_new(std::pair<Origin, uint64_t>& sum) {
-  if (sum.second == 0) return;
-  std::array<char, 112> row{};
-  char* end = row.data();
-  const auto& [host, port, own_port] = sum.first;
-  for (const uint64_t cell : std::array<uint64_t, 5>{static_cast<uint64_t>(fresh.step_from), host, port,
-                                                     own_port, std::exchange(sum.second, 0)}) {
-    end = std::to_chars(end, end + 20, cell).ptr;
-    *end++ = ',';
-  }
-  end[-1] = '\n';
-  if (write(fresh.fd, row.data(), end - row.data()) != end - row.data()) die("cannot write new_bytes.csv");
-}
-
-void write_all_new() {
-  for (auto& sum : fresh.sums) write_new(sum);
-}
+  Counter count;
+  std::array<NewRow, 32> rows;
+} ring;
+int new_bytes_fd = -1;
 
 // Without the library's streams, which a handler may not use.
 void append_row(const char* file, std::string_view name, uint64_t value) {
@@ -64,7 +53,6 @@ void report() {
   if (carried.is_reported.exchange(true)) return;
   carried.bytes_of_run ? append_row("carried.csv", "run", carried.bytes_of_run())
                        : append_row("carried.csv", "", carried.bytes.value());
-  write_all_new();
   if (carried.report_counters != nullptr) carried.report_counters();
 }
 
@@ -86,10 +74,9 @@ void report_at_the_end(const Settings& settings, void (*report_counters)()) {
   carried.from = settings.load_from;
   carried.to = settings.load_to;
   carried.report_counters = report_counters;
-  if (settings.goodput_step != 0) {
-    fresh = {must(open("new_bytes.csv", O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666), "new_bytes.csv"),
-             settings.goodput_from, settings.goodput_to, settings.goodput_step};
-  }
+  new_bytes_fd =
+      must(open("new_bytes.csv", O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666), "new_bytes.csv");
+  must(ioctl(new_bytes_fd, kNameRing, &ring), "new_bytes.csv");
   carried.earlier_handler = signal(SIGTERM, report_and_end);
   atexit(report_undisturbed);
 }
@@ -103,19 +90,18 @@ void report_counter(std::string_view name, uint64_t value) {
   append_row("program_counters.csv", name, value);
 }
 
+// Without a branch, by which the measured period would move a counted CPU's flows.
 void count_carried(uint64_t bytes, Nanos now) {
-  if (carried.from <= now && now < carried.to) carried.bytes.add(bytes);
+  carried.bytes.add(bytes & static_cast<uint64_t>((~(now - carried.from) & (now - carried.to)) >> 63));
 }
 
 void count_new(const Origin& origin, uint64_t bytes, Nanos now) {
-  if (now >= fresh.to || now < fresh.from) return;
-  if (now >= fresh.step_from + fresh.step) {
-    write_all_new();
-    fresh.step_from = now - now % fresh.step;
-  }
-  auto& sum = fresh.sums[(origin.host * 7 + origin.port) % fresh.sums.size()];
-  if (sum.first != origin) write_new(sum);
-  sum = {origin, sum.second + bytes};
+  ring.rows[ring.count.value() % ring.rows.size()] = {now, origin, bytes};
+  std::atomic_signal_fence(std::memory_order_release);
+  ring.count.add(1);
+  // It is a call, and takes no time.
+  if (ring.count.value() % ring.rows.size() == 0 && new_bytes_fd >= 0 && write(new_bytes_fd, "", 0) != 0)
+    die("cannot write new_bytes.csv");
 }
 
 }  // namespace guest

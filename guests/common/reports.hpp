@@ -1,6 +1,6 @@
 // What a program tells the run when it exits or gets SIGTERM. carried.csv gets the bytes of flows that this
 // host received in the time over which the run reckons its load, and program_counters.csv its counters.
-// If its goodput is measured, new_bytes.csv gets those bytes too, as they come.
+// For the goodput, the host is shown those bytes too, as they come.
 #pragma once
 
 #include <atomic>
@@ -21,8 +21,8 @@ class Counter {
   std::atomic<uint64_t> value_ = 0;
 };
 
-// Call it once. It does nothing without the hints that give that time. `report_counters` is called at the
-// end, perhaps by a signal's handler, to call report_counter().
+// Call it once, on the thread that counts. It does nothing without the hints that give that time.
+// `report_counters` is called at the end, perhaps by a signal's handler, to call report_counter().
 void report_at_the_end(const Settings& settings, void (*report_counters)() = nullptr);
 void report_counter(std::string_view name, uint64_t value);
 
@@ -37,8 +37,6 @@ void count_carried(uint64_t bytes, Nanos now);
 struct Origin {
   uint32_t host = 0;
   uint16_t port = 0, own_port = 0;
-
-  bool operator==(const Origin&) const = default;
 };
 
 // Likewise, for goodput.csv, of bytes that did not come over the stack's own streams.

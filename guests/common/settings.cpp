@@ -136,10 +136,6 @@ Settings::Settings(int argc, char** argv, std::initializer_list<Option> own_opti
       trimming(extent_hint("SLOWLIGHT_TRIM")),
       load_from(static_cast<Nanos>(hint("SLOWLIGHT_LOAD_FROM_NS", 0, 0))),
       load_to(static_cast<Nanos>(hint("SLOWLIGHT_LOAD_TO_NS", 0, 0))),
-      goodput_from(static_cast<Nanos>(hint("SLOWLIGHT_GOODPUT_FROM_NS", 0, 0))),
-      goodput_to(static_cast<Nanos>(hint("SLOWLIGHT_GOODPUT_TO_NS", 0, 0))),
-      goodput_step(static_cast<Nanos>(hint("SLOWLIGHT_GOODPUT_STEP_NS", 0, 0))),
-      longest_pause(static_cast<Nanos>(hint("SLOWLIGHT_PAUSE_NS", 0, 0))),
       paths(read_paths(network_round_trip)) {
   if (const char* text = getenv("SLOWLIGHT_PRIORITY")) priority = number("SLOWLIGHT_PRIORITY", text, 0, 7);
   std::vector<Option> options = {

@@ -104,14 +104,12 @@ struct Settings {
   double slowest_bps;        // the same
   uint32_t switches;         // on the longest path, or 0 if that is not known
   uint32_t usual_switches;   // the same, but for detours
-  uint32_t lossless;  // a bit for each priority at which switches neither drop nor reorder RDMA's packets
-  uint32_t unmarked;  // a bit for each at which the NIC's transport would get no marks, unlike others
+  uint32_t lossless;         // a bit for each priority at which all switches have PFC
+  uint32_t unmarked;         // a bit for each at which the NIC's transport would get no marks, unlike others
   std::optional<uint8_t> priority;  // if the experiment gives the program one
   Extent spraying, marking, trimming;
-  Nanos load_from, load_to;                      // see reports.hpp
-  Nanos goodput_from, goodput_to, goodput_step;  // likewise
-  Nanos longest_pause;                           // for which this host will stand still
-  std::vector<Path> paths;                       // by first host, from 0
+  Nanos load_from, load_to;  // see reports.hpp
+  std::vector<Path> paths;   // by first host, from 0
 
   // Set by for_nic().
   uint32_t nic_address = 0;  // in network byte order; 0 if hosts have one NIC

@@ -11,7 +11,7 @@
 // The module itself may deliver a request twice, so the receiver goes by their labels.
 //
 // Only whole messages are received. Asking the kernel for the parts of others takes time and could move
-// packets, so that is done only after the run's end, and at that of a window of goodput.
+// packets, so that is done only after the run's end.
 #include <algorithm>
 #include <bit>
 #include <map>
@@ -70,13 +70,11 @@ class HomaPlayer {
     for (;;) {
       take_messages();
       const Nanos now = clock_now();
-      for (const auto& [host, bytes] : uncounted_) count_goodput(host, bytes, now);
+      for (const auto& [host, bytes] : uncounted_) count_new({host}, bytes, now);
       uncounted_.clear();
-      if (now >= goodput_until()) take_stock(now);
       while (Flow* flow = player_.take_due(now)) start(*flow);
       const bool is_done = player_.all_finished() && !settings_.is_ended_by_the_run();
-      const Nanos wait =
-          is_done ? kLinger : std::max<Nanos>(std::min(player_.next_start(), goodput_until()) - now, 0);
+      const Nanos wait = is_done ? kLinger : std::max<Nanos>(player_.next_start() - now, 0);
       if (!socket_.await(wait, player_.starts_descriptor()) && is_done) return;
     }
   }
@@ -109,21 +107,12 @@ class HomaPlayer {
     std::vector<uint64_t> held;              // and those of the others, which wait for its answer
   };
 
-  // What is learnt just after the window's end came within it.
-  void count_goodput(uint32_t host, size_t bytes, Nanos now) const {
-    if (is_counting_goodput_) count_new({host}, bytes, std::min(now, settings_.goodput_to - 1));
-  }
-
   // Ends the goodput with the parts of the requests that are under way. Returns the whole run's new bytes.
   uint64_t take_stock(Nanos now) {
-    const uint64_t bytes = socket_.arrived_bytes(sizeof(Label), [this, now](uint16_t port, uint32_t part) {
-      count_goodput(port - settings_.first_port, part, now);
+    return socket_.arrived_bytes(sizeof(Label), [this, now](uint16_t port, uint32_t part) {
+      count_new({port - settings_.first_port}, part, now);
     });
-    is_counting_goodput_ = false;
-    return bytes;
   }
-
-  Nanos goodput_until() const { return is_counting_goodput_ ? settings_.goodput_to : kNever; }
 
   void take_messages() {
     while (const auto message = socket_.receive())
@@ -252,7 +241,6 @@ class HomaPlayer {
 
   const Settings& settings_;
   const uint32_t window_;  // or 0 for each flow's own
-  bool is_counting_goodput_ = settings_.goodput_step != 0;
   FlowPlayer player_;
   HomaSocket socket_;
   std::vector<std::pair<uint32_t, size_t>> uncounted_;  // new pieces since the clock was read, by sender

@@ -1,6 +1,7 @@
 // What a host tells its worker of its goodput. See nic/goodput.hpp. Usable without libc.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 
 #include "base/ids.hpp"
@@ -33,6 +34,15 @@ struct GoodputWatch {
       rest.from = end;
     }
   }
+
+  // A player may report bytes long after they came, and only what came meanwhile tells when. So its datagrams
+  // and reports are followed beyond the window, in intervals that grow to an eighth of the time since.
+  VirtualTime start_for_reports(VirtualTime time) const {
+    if (time < window.to) return time - (time - kTimeZero) % interval;
+    const auto passed = static_cast<uint64_t>((time - window.to) / interval);
+    const auto coarse = std::bit_width(passed >> 4);
+    return window.to + interval * static_cast<int64_t>(passed >> coarse << coarse);
+  }
 };
 
 // Since the last pause, and so no more than a host can hold.
@@ -47,8 +57,8 @@ struct GoodputTotals {
 enum class GoodputBasis : uint8_t {
   kStack,         // all count
   kAwaitsReport,  // they are for a player, which tells
-  kUnknown,       // they are for a player, which does not
-  kReport,        // this is what a player has told. No host says so.
+  kUnknown,       // nobody tells
+  kReport,        // this is what a player has told
 };
 
 // With its receiver, a flow of goodput.csv.
@@ -61,6 +71,24 @@ struct FlowKey {
   bool operator==(const FlowKey&) const = default;
 };
 
+// Where a player may count its new bytes, as guests/common/reports.cpp does, instead of writing rows.
+struct NewBytesRing {
+  static constexpr uint32_t kRequest = 0x534c;  // of ioctl, on new_bytes.csv
+  static constexpr uint32_t kRows = 32;
+
+  struct Row {
+    int64_t time_ns;
+    uint32_t source;
+    uint16_t source_port, destination_port;
+    uint64_t bytes;
+  };
+
+  uint64_t count;  // since it was named
+  Row rows[kRows];
+};
+
+// With a start of kNever it is in no interval: a report from before the window, or else a part of the load
+// that no report will tell. See OpaqueLoadSample.
 struct Receipt {
   VirtualTime start;  // of the interval
   uint64_t bytes;

@@ -10,15 +10,30 @@ namespace slowlight::earlier {
 using verify::expect_claim;
 using verify::kNoEnd;
 
-std::vector<verify::LoadRow> read_model_2_loads(const verify::Record& record) {
+namespace {
+
+std::vector<verify::LoadRow> read_load_rows(const verify::Record& record, bool tells_of_run) {
   std::vector<verify::LoadRow> rows;
-  TableReader row(record.folder / "loads.csv", "host,offered_bytes,goodput_bytes,carried_bytes");
+  TableReader row(record.folder / "loads.csv",
+                  tells_of_run
+                      ? "host,offered_bytes,goodput_bytes,carried_bytes,run_goodput_bytes,run_opaque_bytes"
+                      : "host,offered_bytes,goodput_bytes,carried_bytes");
   while (row.next()) {
     row.expect(row.integer(0) == std::ssize(rows), "host {} should come next", rows.size());
-    rows.push_back({row.integer(1), row.integer(2), row.integer(3)});
+    rows.push_back({row.integer(1), row.integer(2), row.integer(3), tells_of_run ? row.integer(4) : 0,
+                    tells_of_run ? row.integer(5) : 0});
   }
   row.expect(rows.size() == record.hosts.size(), "the run has {} hosts", record.hosts.size());
   return rows;
+}
+
+}  // namespace
+
+std::vector<verify::LoadRow> read_model_14_loads(const verify::Record& record) {
+  return read_load_rows(record, true);
+}
+std::vector<verify::LoadRow> read_model_2_loads(const verify::Record& record) {
+  return read_load_rows(record, false);
 }
 
 LoadCheck::LoadCheck(const verify::Record& own, uint32_t model)

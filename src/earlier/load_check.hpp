@@ -6,6 +6,9 @@
 
 namespace slowlight::earlier {
 
+// Up to model 14 all that the stack had taken was called goodput.
+std::vector<verify::LoadRow> read_model_14_loads(const verify::Record& record);
+
 // Up to model 2 no columns told of the whole run.
 std::vector<verify::LoadRow> read_model_2_loads(const verify::Record& record);
 

@@ -97,9 +97,26 @@ class Loads final : public LoadFigures {
   bool has_goodput_ = false;  // the records of model 1 hold none
 };
 
-// It offered a reply with its request, and took any player's report for its host's.
-struct Model7Loads final : slowlight::Loads {
+// It called all that the stack had taken goodput, with a player's headers and repeats.
+struct Model14Loads : slowlight::Loads {
   using Loads::Loads;
+
+  void write_table() const override {
+    if (hosts().empty()) return;
+    TableFile table(context().files, kLoadTableName,
+                    "host,offered_bytes,goodput_bytes,carried_bytes,run_goodput_bytes,run_opaque_bytes");
+    for (HostId id = 0; id < hosts().size(); ++id) {
+      const Host& host = hosts()[id];
+      table.add_row("{},{},{},{},{},{}\n", id, offered_to(id), host.goodput, host.carried(), host.run_goodput,
+                    host.run_opaque);
+    }
+    table.flush();
+  }
+};
+
+// It offered a reply with its request, and took any player's report for its host's.
+struct Model7Loads final : Model14Loads {
+  using Model14Loads::Model14Loads;
 
   void add(const Flow& flow, VirtualTime offered_at, VirtualTime done, bool was_due) override {
     Loads::add(flow, flow.origin == FlowOrigin::kArrival ? flow.start : offered_at, done, was_due);
@@ -216,7 +233,11 @@ void Loads::write_table() const {
 std::unique_ptr<LoadFigures> loads_of(const OutputContext& context, uint32_t model) {
   if (model <= 5) return std::make_unique<Loads>(context, model);
   if (model == 7) return std::make_unique<Model7Loads>(context, period_of(context, model));
-  return std::make_unique<slowlight::Loads>(context, period_of(context, model));
+  return std::make_unique<Model14Loads>(context, period_of(context, model));
+}
+
+std::unique_ptr<LoadFigures> model_14_loads(const OutputContext& context) {
+  return std::make_unique<Model14Loads>(context, load_period(context.experiment, context.topology));
 }
 
 }  // namespace slowlight::earlier

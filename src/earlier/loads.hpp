@@ -11,5 +11,6 @@
 namespace slowlight::earlier {
 
 std::unique_ptr<LoadFigures> loads_of(const OutputContext& context, uint32_t model);
+std::unique_ptr<LoadFigures> model_14_loads(const OutputContext& context);
 
 }  // namespace slowlight::earlier

@@ -80,8 +80,14 @@ class EstimatedJobCheck final : public verify::Jobs {
   const bool bounds_estimates_ = model_ == 10;  // by a flow's own end, and by told_ns
 };
 
+struct Model14Rules : verify::Rules {
+  std::vector<verify::LoadRow> read_loads(const Record& record) const override {
+    return read_model_14_loads(record);
+  }
+};
+
 // Model 1's own folders lack what they gained if the release of model 2 rebuilt them.
-class Rules final : public verify::Rules {
+class Rules final : public Model14Rules {
  public:
   Rules(const json& summary, uint32_t model)
       : model_(model), lists_jobs_(model > 1 || summary.contains("jobs")) {
@@ -104,7 +110,7 @@ class Rules final : public verify::Rules {
   }
 
   std::vector<verify::LoadRow> read_loads(const Record& record) const override {
-    return model_ <= 2 ? read_model_2_loads(record) : verify::Rules::read_loads(record);
+    return model_ <= 2 ? read_model_2_loads(record) : read_model_14_loads(record);
   }
 
   int64_t load_to_ns(const verify::Summary& summary) const override {
@@ -167,8 +173,9 @@ std::vector<verify::Finding> verify_any_folder(const Path& folder, const verify:
   if (!model.is_number_integer()) throw BadRecord("summary.json: the model is not a number");
   if (model > kModel) throw InputError("{} was made by a later Slowlight. Use that.", folder.string());
   require_known(model);
-  const auto rules =
-      model >= 14 ? std::make_unique<verify::Rules>() : std::make_unique<Rules>(summary, model);
+  const auto rules = model == kModel ? std::make_unique<verify::Rules>()
+                     : model == 14   ? std::make_unique<Model14Rules>()
+                                     : std::make_unique<Rules>(summary, model);
   if (model > 5) rules->job_sizes = jobs;
   return verify::verify_folder(folder, *rules);
 }

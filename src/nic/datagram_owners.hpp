@@ -1,8 +1,8 @@
 // Whose datagrams arrive at a host. Inside a player's, only it can tell a flow's new bytes from headers,
 // answers and repeats, while those of other programs count whole.
 //
-// An arrival does not name its socket on both stacks. So all of a protocol for which a player has opened a
-// socket is the players', but for the UDP ports that another program has bound or connected to.
+// An arrival does not name its socket on both stacks. So it is for the program that holds its UDP port, or
+// else for those with a socket of its protocol. If that could be a player or another, it is unknown.
 #pragma once
 
 #include "contract/goodput.hpp"
@@ -13,37 +13,64 @@ namespace slowlight::nic {
 
 class DatagramOwners {
  public:
-  explicit DatagramOwners(Arena& arena)
-      : protocols_(arena), players_(arena), reporters_(arena), own_ports_(arena), peer_ports_(arena) {}
+  // Of a program that drives the card, or uses a module, whose packets need not have its sockets' protocol.
+  static constexpr uint32_t kAnyProtocol = 256;
 
-  // Returns whether that is the program's first.
-  bool note_players_socket(uint32_t program, uint8_t protocol) {
-    add(protocols_, protocol);
-    return add(players_, program);
+  explicit DatagramOwners(Arena& arena)
+      : protocols_(arena), ports_(arena), players_(arena), reporters_(arena) {}
+
+  // Returns whether that is a player's first.
+  bool note_socket(uint32_t program, bool plays, uint32_t protocol) {
+    add(protocols_, key(protocol, plays));
+    return plays && add(players_, program);
   }
   void note_reporter(uint32_t program) { add(reporters_, program); }
-  void note_others_port(uint16_t port, bool is_peers) { add(is_peers ? peer_ports_ : own_ports_, port); }
+
+  void take_port(uint16_t port, bool plays) {
+    ports_.insert(place(ports_, key(port, plays)), key(port, plays));
+  }
+  void free_port(uint16_t port, bool plays) {
+    if (has(ports_, key(port, plays))) ports_.erase(place(ports_, key(port, plays)));
+  }
 
   contract::GoodputBasis basis_of(const contract::FlowKey& flow) const {
     using enum contract::GoodputBasis;
-    const bool is_others = flow.protocol == contract::kProtocolUdp &&
-                           (has(own_ports_, flow.destination_port) || has(peer_ports_, flow.source_port));
-    if (is_others || !has(protocols_, flow.protocol)) return kStack;
-    return std::ranges::includes(reporters_, players_) ? kAwaitsReport : kUnknown;
+    Users users = flow.protocol == contract::kProtocolUdp ? users_of(ports_, flow.destination_port) : Users{};
+    if (!users.any()) users = users_of(protocols_, flow.protocol);
+    if (!users.any()) users = users_of(protocols_, kAnyProtocol);
+    if (users.players)
+      return !users.others && std::ranges::includes(reporters_, players_) ? kAwaitsReport : kUnknown;
+    // No stack has put these in order.
+    constexpr uint8_t kProtocolSctp = 132;
+    return flow.protocol == contract::kProtocolTcp || flow.protocol == kProtocolSctp ? kUnknown : kStack;
   }
 
  private:
   using Set = Vector<uint32_t>;  // ascending
 
+  struct Users {
+    bool any() const { return players || others; }
+
+    bool players = false, others = false;
+  };
+
+  static uint32_t key(uint32_t number, bool plays) { return 2 * number + plays; }
+  static size_t place(const Set& set, uint32_t item) {
+    return std::ranges::lower_bound(set, item) - set.begin();
+  }
   static bool has(const Set& set, uint32_t item) { return std::ranges::binary_search(set, item); }
+  static Users users_of(const Set& set, uint32_t number) {
+    return {has(set, key(number, true)), has(set, key(number, false))};
+  }
 
   static bool add(Set& set, uint32_t item) {
     if (has(set, item)) return false;
-    set.insert(std::ranges::lower_bound(set, item) - set.begin(), item);
+    set.insert(place(set, item), item);
     return true;
   }
 
-  Set protocols_, players_, reporters_, own_ports_, peer_ports_;
+  Set protocols_, ports_;  // by key(); a port is there once for each socket
+  Set players_, reporters_;
 };
 
 }  // namespace slowlight::nic

@@ -3,7 +3,17 @@
 namespace slowlight::nic {
 
 GoodputMeter::GoodputMeter(contract::Port& port, Arena& arena, void (*flush_port)())
-    : watch_(port.config.goodput_watch), arena_(arena), flush_port_(flush_port), port_(port) {
+    : watch_(port.config.goodput_watch),
+      arena_(arena),
+      flush_port_(flush_port),
+      port_(port),
+      hosts_(port.config.host_count) {
+  for (uint32_t program = 0; program < port.config.program_count; ++program) {
+    const bool plays = port.config.programs[program].plays_flows;
+    has_others_ |= !plays && port.config.has_traffic;
+    if (plays && port.config.nic_owner != contract::NicOwner::kStack)
+      owners().note_socket(program, true, DatagramOwners::kAnyProtocol);
+  }
   const Duration packet_time_max =
       std::min_element(port.config.link_rates, port.config.link_rates + port.config.nics)
           ->serialization(port.config.mtu);
@@ -32,6 +42,19 @@ DatagramOwners& GoodputMeter::owners() {
   watch_.for_each_share(coming_in(bearer), bytes, [&](VirtualTime start, uint64_t share) {
     list({start, share, bearer.flow});
   });
+  if (bearer.flow.basis != contract::GoodputBasis::kAwaitsReport) return;
+  if (const uint64_t late = contract::share_during({watch_.window.to}, coming_in(bearer), bytes))
+    list({watch_.start_for_reports(bearer.time - Duration{1}), late, bearer.flow});
+}
+
+[[gnu::noinline]] void GoodputMeter::sort_load(contract::FlowKey flow, uint32_t bytes) {
+  const contract::GoodputBasis basis = owners().basis_of(flow);
+  if (bytes != 0 && basis != contract::GoodputBasis::kAwaitsReport) list({kNever, bytes, {.basis = basis}});
+}
+
+void GoodputMeter::count_report(VirtualTime time, contract::FlowKey flow, uint64_t bytes) {
+  flow.basis = contract::GoodputBasis::kReport;
+  list({time < watch_.window.from ? kNever : watch_.start_for_reports(time), bytes, flow});
 }
 
 void GoodputMeter::list(const contract::Receipt& receipt) {

@@ -3,6 +3,7 @@
 // Whoever hands bytes to a socket says which arrival brought them, so nothing here knows how a protocol
 // orders or repeats its data. They count while that packet came in, from its first bit to its last. No
 // interval, however short, can then show more than the link carries. ICMP carries no flow, and is in no load.
+// A switch's messages are no goodput.
 #pragma once
 
 #include "contract/headers.hpp"
@@ -36,16 +37,26 @@ struct Payload {
     const auto& ip = contract::header_at<contract::IpHeader>(packet);
     const uint32_t unpadded = std::min<uint32_t>(ip.total_bytes, packet_bytes);
     bytes = unpadded - std::min<uint32_t>(ip.header_bytes(), unpadded);
-    const bool is_udp = ip.protocol == contract::kProtocolUdp;
-    if (!is_udp && ip.protocol != kProtocolUdpLite) return;
-    if (bytes < sizeof(contract::UdpHeader) || ip.fragment_offset() != 0) return;
-    const auto& udp = contract::header_at<contract::UdpHeader>(packet + ip.header_bytes());
+    if (ip.fragment_offset() != 0) return;
+    const uint8_t* body = packet + ip.header_bytes();
+    uint8_t& protocol = bearer.flow.protocol;
+    while (ip.is_ipv6() && is_extension(protocol) && bytes >= 8 && bytes >= 8 * (body[1] + 1U)) {
+      protocol = body[0];
+      bytes -= 8 * (body[1] + 1U);
+      body += 8 * (body[1] + 1U);
+    }
+    const bool is_udp = protocol == contract::kProtocolUdp;
+    if ((!is_udp && protocol != kProtocolUdpLite) || bytes < sizeof(contract::UdpHeader)) return;
+    const auto& udp = contract::header_at<contract::UdpHeader>(body);
     bearer.flow.source_port = udp.source_port;
     bearer.flow.destination_port = udp.destination_port;
     if (is_udp && !ip.is_fragment())
       bytes = udp.bytes <= bytes && !arrival.is_trimmed ? uint32_t{udp.bytes} : 0;
     bytes -= std::min<uint32_t>(bytes, sizeof udp);
   }
+
+  // IPv6's options for each hop, its routing header, and its options for the destination.
+  static bool is_extension(uint8_t protocol) { return protocol == 0 || protocol == 43 || protocol == 60; }
 
   Bearer bearer;
   uint32_t bytes;
@@ -62,11 +73,18 @@ class GoodputMeter {
   }
 
   void count_opaque(const Bearer& bearer, uint32_t bytes) {
+    if (host_of(bearer.flow.source) >= hosts_) [[unlikely]]
+      return;
     if (contract::is_icmp(bearer.flow.protocol)) [[unlikely]]
       return tabulate(bearer, bytes);
     port_.goodput.opaque_bytes += bytes;
-    place(bearer, bytes, true);
+    const uint32_t in_load = place(bearer, bytes, true);
+    if (has_others_) [[unlikely]]
+      sort_load(bearer.flow, in_load);
   }
+
+  // A player has read so many bytes for the first time.
+  void count_report(VirtualTime time, contract::FlowKey flow, uint64_t bytes);
 
   // Between these two, goodput.csv waits for what arrived at this time, which may yet count. It waits for
   // host.rx_delay by itself.
@@ -75,6 +93,8 @@ class GoodputMeter {
 
   Arena& arena() const { return arena_; }
   DatagramOwners& owners();
+  bool tabulates() const { return watch_.interval != Duration{}; }
+  bool has_others() const { return has_others_; }  // programs that play no flows
 
  private:
   struct Holds {
@@ -91,11 +111,11 @@ class GoodputMeter {
   }
   uint32_t place_exactly(Bearer bearer, uint32_t bytes, bool is_opaque);
   void tabulate(Bearer bearer, uint32_t bytes);
+  void sort_load(contract::FlowKey flow, uint32_t bytes);
   void list(const contract::Receipt& receipt);
   Period coming_in(const Bearer& bearer) const;
   Holds& holds_at(VirtualTime time);
 
-  bool tabulates() const { return watch_.interval != Duration{}; }
   VirtualTime interval_start(VirtualTime time) const { return time - (time - kTimeZero) % watch_.interval; }
 
   const contract::GoodputWatch watch_;
@@ -106,6 +126,8 @@ class GoodputMeter {
 
   // Last, beside what else every arrival touches.
   contract::Port& port_;
+  const uint32_t hosts_;
+  bool has_others_ = false;
   Period only_in_load_;  // arrival times of packets that lie wholly in the load's period, and are in no table
   Period watched_;       // and of all that may touch the one or the other
 };

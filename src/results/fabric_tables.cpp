@@ -57,12 +57,12 @@ void PortTable::write(std::vector<PortSample> samples, VirtualTime end) {
 
 constexpr const char* kGoodputHeader = "start_ns,src,dst,protocol,src_port,dst_port,bytes,gbps";
 
-GoodputTable::GoodputTable(const OutputContext& context)
+GoodputTable::GoodputTable(const OutputContext& context, VirtualTime last_report)
     : context_(context),
       settings_(context.experiment.measure),
       folder_(context.files.folder()),
       table_(context.files, kGoodputTableName, kGoodputHeader),
-      new_bytes_(context) {
+      new_bytes_(context, last_report) {
   for (const HostId host : settings_.goodput_hosts) {
     for (const LinkId link : context.topology.links_of(node_of(host)))
       lag_ = std::max(lag_, context.topology.link(link).rate.serialization(context.topology.mtu()));
@@ -71,8 +71,7 @@ GoodputTable::GoodputTable(const OutputContext& context)
 }
 
 void GoodputTable::add_epoch(const CommittedEpoch& epoch) {
-  std::vector<GoodputSample> samples = measurements_of<GoodputSample>(epoch.records);
-  std::ranges::copy(new_bytes_.reports_in(epoch.records), back_inserter(samples));
+  std::vector<GoodputSample> samples = new_bytes_.samples_in(epoch.records);
   for (GoodputSample& sample : samples) {
     if (sample.basis == contract::GoodputBasis::kAwaitsReport)
       awaits_reports_from_ = std::min(awaits_reports_from_, sample.start);
@@ -109,7 +108,7 @@ void GoodputTable::write_draft_before(VirtualTime limit) {
   if (due.size(0) == 0) return;
   if (!draft_) draft_.emplace(context_.files, kGoodputDraftName, kGoodputHeader);
   due.seal();
-  NewBytes(context_, NewBytes::kDraft).settle(due, [&](const GoodputSample& sample) {
+  NewBytes(context_, kNever, NewBytes::kDraft).settle(due, [&](const GoodputSample& sample) {
     add_to_row(*draft_, sample, kNever);
   });
   write_row(*draft_, kNever);
@@ -123,6 +122,7 @@ void GoodputTable::finish(VirtualTime end) {
   DiskLists<GoodputSample> rest(1, folder_);
   take_intervals_before(kNever, [&](const GoodputSample& sample) { rest.append(0, sample); });
   rest.seal();
+  check_reports(end);
   new_bytes_.settle(rest, write);
   write_row(table_, end);
   table_.flush();
@@ -131,8 +131,8 @@ void GoodputTable::finish(VirtualTime end) {
 std::optional<std::string> GoodputTable::warning() const {
   if (!first_unknown_ || new_bytes_.warning()) return new_bytes_.warning();
   return fmt::format(
-      "goodput.csv has empty cells, since only h{}'s player can tell its new bytes from repeats. Have it "
-      "append them to {}.",
+      "goodput.csv has empty cells, since only h{}'s program can tell its new bytes from repeats. Is it a "
+      "player? Have it append them to {}.",
       *first_unknown_, kNewBytesFile);
 }
 
@@ -159,7 +159,7 @@ void GoodputTable::take_intervals_before(VirtualTime limit,
 }
 
 void GoodputTable::add_to_row(TableFile& table, const GoodputSample& sample, VirtualTime run_end) {
-  if (sample.basis == contract::GoodputBasis::kReport) return;
+  if (sample.basis == contract::GoodputBasis::kReport || sample.start >= settings_.to) return;
   if (row_ && row_->row() != sample.row()) write_row(table, run_end);
   if (!row_) return void(row_ = sample);
   row_->bytes += sample.bytes;

@@ -41,13 +41,17 @@ class PortTable : public Output {
 // those.
 class GoodputTable : public Output {
  public:
-  explicit GoodputTable(const OutputContext& context);
+  explicit GoodputTable(const OutputContext& context) : GoodputTable(context, kNever) {}
   void add_epoch(const CommittedEpoch& epoch) override;
   void note_complete() override { new_bytes_.note_complete(); }
   void finish(VirtualTime end) override;
   std::optional<std::string> warning() const override;
 
  protected:
+  GoodputTable(const OutputContext& context, VirtualTime last_report);
+
+  virtual void check_reports(VirtualTime end) { new_bytes_.check_ends(end); }
+
   // The time over which the rate of the interval at `start` is taken.
   virtual Duration measured_length(VirtualTime start, VirtualTime run_end) const;
 

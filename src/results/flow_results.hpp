@@ -22,6 +22,7 @@ namespace slowlight {
 class FlowResults : public Output {
  public:
   explicit FlowResults(const OutputContext& context);
+  FlowResults(const OutputContext& context, std::unique_ptr<LoadFigures> loads, IdealRules rules);
   void add_epoch(const CommittedEpoch& epoch) override;
   void note_complete() override { is_complete_ = true; }
   void finish(VirtualTime end) override;

@@ -95,6 +95,17 @@ uint64_t Loads::Host::carried() const {
   return std::clamp(reported.value_or(estimate()), carried_min(), carried_max());
 }
 
+// The period's goodput as goodput.csv would have it, if the host's reports tell.
+std::optional<uint64_t> Loads::Host::new_bytes(bool has_players, bool has_others) const {
+  if (unknown_goodput != 0) return std::nullopt;
+  const uint64_t plain = stream_goodput + others_goodput;
+  if (!has_players || run_opaque == 0 || plain == goodput) return goodput;
+  const bool is_told = reported && !is_apportioned;
+  if (!has_others && (is_told || carried_min() == carried_max())) return carried();
+  const std::optional<uint64_t> datagrams = is_told && stream_goodput == 0 ? reported : in_datagrams;
+  return datagrams ? std::optional(std::clamp(plain + *datagrams, carried(), goodput)) : std::nullopt;
+}
+
 // What those who report the period got in the whole run is known only if they use streams.
 void Loads::Host::take_report(uint64_t in_period, uint64_t in_run) {
   if (in_run == 0 || goodput == run_goodput) {
@@ -119,6 +130,10 @@ void Loads::add_epoch(const Segment& records) {
   }
   for (const StreamLoadSample& sample : measurements_of<StreamLoadSample>(records))
     host_of(sample).stream_goodput += sample.bytes;
+  for (const OpaqueLoadSample& sample : measurements_of<OpaqueLoadSample>(records)) {
+    host_of(sample).others_goodput += sample.others_bytes;
+    host_of(sample).unknown_goodput += sample.unknown_bytes;
+  }
   for (const ReceiptSample& sample : measurements_of<ReceiptSample>(records)) {
     host_of(sample).run_goodput += sample.bytes;
     host_of(sample).run_opaque += sample.opaque_bytes;
@@ -156,8 +171,7 @@ std::optional<std::string> Loads::read_reports() {
     const auto rows = sum_of_rows(text, host.run_goodput);
     host.reported_by_some = rows.value_or(Report{}).in_period;
     if (rows && have_all_reported(folder, players[id])) host.take_report(rows->in_period, rows->in_run);
-    if (rows && !host.reported)
-      host.in_datagrams = reported_in_datagrams(folder, players[id], host.run_goodput);
+    if (rows) host.in_datagrams = reported_in_datagrams(folder, players[id], host.run_goodput);
     is_bad[id] = rows ? 0 : 1;
   });
   const size_t id = std::ranges::find(is_bad, 1) - is_bad.begin();
@@ -196,12 +210,19 @@ Load Loads::carried(VirtualTime run_end) const {
 
 void Loads::write_table() const {
   if (!has_goodput_) return;
-  TableFile table(context().files, kLoadTableName,
-                  "host,offered_bytes,goodput_bytes,carried_bytes,run_goodput_bytes,run_opaque_bytes");
+  const auto players = players_of(context().experiment);
+  std::vector<size_t> programs(hosts_.size());
+  for (const ProgramSettings& program : context().experiment.programs) {
+    for (const HostId host : program.hosts) ++programs[host];
+  }
+  TableFile table(
+      context().files, kLoadTableName,
+      "host,offered_bytes,goodput_bytes,carried_bytes,run_received_bytes,run_opaque_bytes,received_bytes");
   for (HostId id = 0; id < hosts_.size(); ++id) {
     const Host& host = hosts_[id];
-    table.add_row("{},{},{},{},{},{}\n", id, offered_to(id), host.goodput, host.carried(), host.run_goodput,
-                  host.run_opaque);
+    const auto goodput = host.new_bytes(!players[id].empty(), programs[id] > players[id].size());
+    table.add_row("{},{},{},{},{},{},{}\n", id, offered_to(id), goodput ? std::to_string(*goodput) : "",
+                  host.carried(), host.run_goodput, host.run_opaque, host.goodput);
   }
   table.flush();
 }

@@ -1,4 +1,5 @@
-// The carried load is the flows' own bytes among each host's goodput.
+// The carried load is the flows' own bytes among each host's goodput, as its stack sees that: with the
+// headers and repeats that a player's datagrams hold.
 //
 // Goodput and the finished flows bound them. Within those bounds they are what the host's players all say in
 // carried.csv, or else the share that flows had of its goodput in the whole run. That share is sound only
@@ -21,13 +22,14 @@ class Loads : public LoadFigures {
   Load carried(VirtualTime run_end) const override;
   void write_table() const override;
 
- private:
+ protected:
   struct Host {
-    uint64_t under_way_to = 0;             // of the flows that were under way in the period
-    uint64_t inside_to = 0;                // of those that began and were done in the period
-    uint64_t finished_to = 0, due_to = 0;  // of all flows
-    uint64_t goodput = 0;                  // in the period
-    uint64_t stream_goodput = 0;           // of that; known only if it has several programs
+    uint64_t under_way_to = 0;                         // of the flows that were under way in the period
+    uint64_t inside_to = 0;                            // of those that began and were done in the period
+    uint64_t finished_to = 0, due_to = 0;              // of all flows
+    uint64_t goodput = 0;                              // in the period
+    uint64_t stream_goodput = 0;                       // of that; known only if it has several programs
+    uint64_t others_goodput = 0, unknown_goodput = 0;  // likewise of that: see OpaqueLoadSample
     uint64_t run_goodput = 0, run_opaque = 0;
     std::optional<uint64_t> reported;  // by all its players
     uint64_t reported_by_some = 0;
@@ -39,8 +41,13 @@ class Loads : public LoadFigures {
     uint64_t carried_min() const;
     uint64_t carried_max() const { return std::min(goodput, under_way_to); }
     uint64_t carried() const;
+    std::optional<uint64_t> new_bytes(bool has_players, bool has_others) const;
   };
 
+  // Empty before the first epoch.
+  std::span<const Host> hosts() const { return has_goodput_ ? hosts_ : std::span<const Host>(); }
+
+ private:
   // `places` are those of its programs that play flows, and `folder` is the host's.
   virtual bool have_all_reported(const Path& folder, std::span<const uint32_t> places) const;
   bool is_in_doubt() const;

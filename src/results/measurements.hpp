@@ -143,6 +143,7 @@ void keep_busiest(std::vector<PortSample>& samples, uint32_t busiest);
 struct GoodputSample {
   using Plain = void;
   static constexpr const char* kKind = "goodput";
+  static constexpr uint16_t kReported = UINT16_MAX;  // a report's protocol, so that it follows what came
 
   VirtualTime start;
   NicId source = 0, destination = 0;
@@ -190,6 +191,16 @@ struct StreamLoadSample {
 
   uint64_t host = 0;
   uint64_t bytes = 0;
+};
+
+// Two parts of the rest. Only of a host with a program that plays no flows.
+struct OpaqueLoadSample {
+  using Plain = void;
+  static constexpr const char* kKind = "load.opaque";
+
+  uint64_t host = 0;
+  uint64_t others_bytes = 0;   // datagrams for such programs
+  uint64_t unknown_bytes = 0;  // that nobody can free of repeats
 };
 
 // All of a host's goodput in the epoch.

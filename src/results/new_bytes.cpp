@@ -5,7 +5,9 @@
 #include "base/guest_paths.hpp"
 #include "base/id_format.hpp"
 #include "base/trim.hpp"
+#include "experiment/host_outages.hpp"
 #include "experiment/text.hpp"
+#include "traffic/generator.hpp"
 
 namespace slowlight {
 namespace {
@@ -43,34 +45,89 @@ std::optional<GoodputSample> NewBytes::read_row(HostId host, std::string_view ro
   const int64_t ns = static_cast<int64_t>(numbers[0]) - to_ns(context_.experiment.host.uptime);
   if (ns < 0) distrust(host, "has a time before the run. Use CLOCK_MONOTONIC, in nanoseconds");
   const HostId source{static_cast<uint32_t>(numbers[1])};
-  if (ns < to_ns(measure.from) || ns >= to_ns(measure.to) || source == host) return std::nullopt;
-  return GoodputSample{.start = measure.interval_start(time_from_ns(ns)),
+  if (ns < 0 || source == host) return std::nullopt;
+  const VirtualTime time = time_from_ns(std::min<int64_t>(ns, to_ns(kNever) - 1));
+  const bool counts = ns >= to_ns(measure.from) && ns < to_ns(last_);
+  return GoodputSample{.start = counts ? measure.goodput_watch_of(host, {}).start_for_reports(time) : kNever,
                        .source = nic_of(source),
                        .destination = nic_of(host),
                        .source_port = static_cast<uint16_t>(numbers[2]),
                        .destination_port = static_cast<uint16_t>(numbers[3]),
-                       .protocol = UINT16_MAX,
+                       .protocol = GoodputSample::kReported,
                        .basis = Basis::kReport,
                        .bytes = numbers[4]};
 }
 
-std::vector<GoodputSample> NewBytes::reports_in(const Segment& records) {
-  std::vector<GoodputSample> reports;
+std::vector<GoodputSample> NewBytes::samples_in(const Segment& records) {
+  std::vector<GoodputSample> samples = measurements_of<GoodputSample>(records);
+  if (!context_.experiment.traffic) return samples;
+  const auto is_measured = [&](HostId host) {
+    return std::ranges::binary_search(context_.experiment.measure.goodput_hosts, host);
+  };
   for (const FileOp& op : records.file_ops) {
-    if (op.kind > FileOp::Kind::kAppend || op.path != kNewBytesFile || !context_.experiment.traffic ||
-        !std::ranges::binary_search(context_.experiment.measure.goodput_hosts, op.host))
-      continue;
-    Bytes& text = unfinished_rows_[op.host] += op.data;
+    if (op.kind > FileOp::Kind::kAppend || op.path != kNewBytesFile || !is_measured(op.host)) continue;
+    Host& host = hosts_[op.host];
+    Bytes& text = host.unfinished_row += op.data;
     const size_t whole = text.rfind('\n') + 1;
     for (std::string_view row : split(ByteView(text).substr(0, whole), "\n")) {
       row = trim(row, " \t\r");
       if (row.empty() || row == kNewBytesHeader) continue;
-      if (const auto report = read_row(op.host, row))
-        newest_[op.host] = std::max(newest_[op.host], reports.emplace_back(*report).start);
+      host.has_rows = true;
+      if (const auto report = read_row(op.host, row)) samples.push_back(*report);
     }
     text.erase(0, whole);
   }
-  return reports;
+  for (const GoodputSample& sample : samples) {
+    if (sample.basis == Basis::kAwaitsReport) hosts_[host_of(sample.destination)].awaits = true;
+    if (sample.basis != Basis::kReport) continue;
+    Host& host = hosts_[host_of(sample.destination)];
+    host.reported += sample.bytes;
+    if (sample.start != kNever) host.newest = std::max(host.newest, sample.start);
+  }
+  std::erase_if(samples, [](const GoodputSample& sample) { return sample.start == kNever; });
+  for (const ReceiptSample& sample : measurements_of<ReceiptSample>(records)) {
+    if (const HostId host{static_cast<uint32_t>(sample.host)}; is_measured(host))
+      hosts_[host].in_streams += sample.bytes - sample.opaque_bytes;
+  }
+  for (const FlowDone& report : records.completions) {
+    if (report.flow >= is_done_.size()) is_done_.resize(report.flow + 1);
+    is_done_[report.flow] = true;
+  }
+  return samples;
+}
+
+void NewBytes::check_ends(VirtualTime end) {
+  struct Flows {
+    VirtualTime until;  // the host's crash, or the run's end
+    uint64_t finished_bytes = 0;
+    double begun_bytes = 0;  // an endless flow has 2^40
+  };
+  std::map<HostId, Flows> flows_to;
+  for (const auto& [id, host] : hosts_) {
+    if (!host.awaits) continue;
+    const std::vector<Period> crashes = HostOutages(context_.experiment, id).crashes;
+    flows_to[id].until = crashes.empty() ? end : std::min(crashes.front().from, end);
+  }
+  if (extent_ != kWhole || flows_to.empty()) return;
+  for_each_flow(context_.experiment.traffic.value(), [&](const Flow& flow) {
+    const auto to = flows_to.find(host_of(flow.dst));
+    if (to == flows_to.end() || flow.is_inside()) return;
+    if (flow.id < is_done_.size() && is_done_[flow.id]) to->second.finished_bytes += flow.bytes;
+    if (flow.start < to->second.until) to->second.begun_bytes += static_cast<double>(flow.bytes);
+  });
+  for (const auto& [id, flows] : flows_to) {
+    Host& host = hosts_[id];
+    const uint64_t known = host.reported + host.in_streams;
+    const bool has_crashed = flows.until < end, is_short = known < flows.finished_bytes;
+    const bool may_lack = static_cast<double>(known) < flows.begun_bytes;
+    host.lacks_end = !host.unfinished_row.empty() ||
+                     (has_crashed && (is_short || (host.has_rows && may_lack))) ||
+                     (host.reported == 0 && may_lack);
+    if (is_short && !host.lacks_end) {
+      distrust(id, fmt::format("lacks {} bytes of its finished flows. Flush each row",
+                               flows.finished_bytes - known));
+    }
+  }
 }
 
 void NewBytes::settle(const DiskLists<GoodputSample>& sorted,
@@ -108,9 +165,16 @@ void NewBytes::settle(const DiskLists<GoodputSample>& sorted,
     GoodputSample row = backward.at(0, place);
     const HostId host = host_of(row.destination);
     if (row.basis == Basis::kAwaitsReport &&
-        (distrusted_.contains(host) || (extent_ == kCutShort && row.start >= newest_[host]))) {
+        (distrusted_.contains(host) ||
+         ((extent_ == kCutShort || hosts_[host].lacks_end) && row.start >= hosts_[host].newest))) {
       row.basis = Basis::kUnknown;
-      if (!warning_) warning_ = "goodput.csv has empty cells for what the players had yet to report.";
+      if (!warning_ && row.start < context_.experiment.measure.to) {
+        warning_ =
+            extent_ == kCutShort
+                ? "goodput.csv has empty cells for what the players had yet to report."
+                : fmt::format("goodput.csv has empty cells, since h{}'s {} lacks its end. Flush each row.",
+                              host, kNewBytesFile);
+      }
     }
     write(row);
   }

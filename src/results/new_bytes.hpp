@@ -4,6 +4,8 @@
 // which were new. So a report counts in its own interval, up to what came there from the same ports, and the
 // rest in the intervals before. The sums are then the player's, and no interval shows more than the link
 // carried.
+//
+// A report that may lack its end leaves its host's last intervals unknown. The flows tell when it does.
 #pragma once
 
 #include <functional>
@@ -23,13 +25,18 @@ class NewBytes {
   // the intervals before its host's newest report are known.
   enum Extent : uint8_t { kCutShort, kWhole, kDraft };
 
-  explicit NewBytes(const OutputContext& context, Extent extent = kCutShort)
-      : context_(context), extent_(extent) {}
+  // Reports after `last` count for nothing.
+  NewBytes(const OutputContext& context, VirtualTime last, Extent extent = kCutShort)
+      : context_(context), last_(last), extent_(extent) {}
 
   void note_complete() { extent_ = kWhole; }
 
-  // The epoch's reports. In the order of their keys they follow all else of their interval and hosts.
-  std::vector<GoodputSample> reports_in(const Segment& records);
+  // Once the run has ended, before settle().
+  void check_ends(VirtualTime end);
+
+  // The epoch's, with the players' reports. In the order of their keys those follow all else of their
+  // interval and hosts. Some may lie beyond the window.
+  std::vector<GoodputSample> samples_in(const Segment& records);
 
   // Takes samples and reports in the order of their keys. Shows `write` the samples in that order, where each
   // that awaited a report has its new bytes, or else is unknown.
@@ -38,13 +45,23 @@ class NewBytes {
   const std::optional<std::string>& warning() const { return warning_; }
 
  private:
+  struct Host {
+    VirtualTime newest;  // interval with a report
+    Bytes unfinished_row;
+    uint64_t reported = 0, in_streams = 0;  // over the whole run
+    bool has_rows = false;                  // in its file, where they may come late
+    bool awaits = false;                    // it has had datagrams that need a report
+    bool lacks_end = false;
+  };
+
   std::optional<GoodputSample> read_row(HostId host, std::string_view row);
   void distrust(HostId host, std::string_view reason);
 
   const OutputContext& context_;
+  VirtualTime last_;
   Extent extent_;
-  std::map<HostId, VirtualTime> newest_;  // interval with a report
-  std::map<HostId, Bytes> unfinished_rows_;
+  std::map<HostId, Host> hosts_;  // that are measured
+  std::vector<bool> is_done_;     // by flow
   std::set<HostId> distrusted_;
   std::optional<std::string> warning_;  // of the first of those
 };

@@ -6,6 +6,7 @@
 
 namespace slowlight::runtime {
 
+class File;
 struct Node;
 
 // The running program has opened a file for writing, or writes these bytes to it.
@@ -13,10 +14,18 @@ void mark_opener(const Node& file);
 void mark_writer(const Node& file, std::string_view bytes);
 
 // It has opened something that receives this IP protocol, and whose repeats no stack can see. With 0, that is
-// no socket.
-void mark_datagram_user(uint8_t protocol);
+// no socket. Returns whether the ports of such sockets matter: the host has players, and other programs.
+bool mark_datagram_user(uint32_t protocol);
 
-// It binds a UDP socket to this port, or connects one to it.
-void mark_udp_port(uint16_t port, bool is_peers);
+// After a call that may have given such a UDP socket a port, or taken it away; and when it closes.
+void mark_udp_port(File& socket, uint16_t port);
+
+// The running thread counts its new bytes there, for as long as the file is open. See contract::NewBytesRing.
+void watch_new_bytes(const File& file, uintptr_t ring);
+void forget_new_bytes(const File& file);
+
+// Before each call, if the host has any to watch. So the player does the same whether or not it has, and
+// holds nothing back that a crash could lose.
+void take_new_bytes();
 
 }  // namespace slowlight::runtime

@@ -1,7 +1,6 @@
 #include "supervisor/host.hpp"
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/check.hpp"
 #include "base/prefetch.hpp"
@@ -36,28 +35,21 @@ void tell_of_load_period(std::vector<Launch>& programs, const Context& context) 
   }
 }
 
-// A player that sums its new bytes between multiples of the step keeps to the table's intervals.
-void tell_of_goodput_window(std::vector<Launch>& programs, const Context& context) {
-  const MeasureSettings& measure = context.experiment.measure;
-  const int64_t from_ns = context.traffic->clock_ns(measure.from), to = context.traffic->clock_ns(measure.to);
-  int64_t step_ns =
-      std::gcd(std::gcd(to_ns(measure.interval), context.traffic->clock_ns(kTimeZero)), from_ns);
-  if (measure.to < context.experiment.stop) step_ns = std::gcd(step_ns, to);
+// Whatever is measured, and on every host: a player that did more beside a probe would move its flows.
+void ask_for_new_bytes(std::vector<Launch>& programs, const Context& context) {
   for (Launch& program : programs) {
     if (!program.plays_flows) continue;
-    program.env.push_back(fmt::format("SLOWLIGHT_GOODPUT_STEP_NS={}", step_ns));
-    program.env.push_back(fmt::format("SLOWLIGHT_GOODPUT_FROM_NS={}", from_ns));
-    program.env.push_back(fmt::format("SLOWLIGHT_GOODPUT_TO_NS={}", to));
+    program.env.emplace_back("SLOWLIGHT_GOODPUT_STEP_NS=1");
+    program.env.push_back(fmt::format("SLOWLIGHT_GOODPUT_FROM_NS={}", context.traffic->clock_ns(kTimeZero)));
+    program.env.push_back(fmt::format("SLOWLIGHT_GOODPUT_TO_NS={}", context.traffic->clock_ns(kNever)));
   }
 }
 
 // A player's start-up takes no time, and stands for one long before. So it precedes a pause of that instant,
 // or flows would find its ports closed.
-void ready_players_for_pauses(std::vector<Launch>& programs, std::span<Period> pauses) {
-  const Duration longest = std::ranges::max(pauses, {}, &Period::length).length();
-  for (Launch& program : programs) {
+void ready_players_for_pauses(const std::vector<Launch>& programs, std::span<Period> pauses) {
+  for (const Launch& program : programs) {
     if (!program.plays_flows) continue;
-    program.env.push_back(fmt::format("SLOWLIGHT_PAUSE_NS={}", to_ns(longest)));
     const auto pause = std::ranges::find(pauses, program.start, &Period::from);
     if (pause != pauses.end()) pause->from += Duration{1};
   }
@@ -82,8 +74,7 @@ void Host::configure() {
   const Experiment& experiment = context_.experiment;
   std::vector<Launch> programs = launch_for(experiment, id_);
   if (context_.traffic) tell_of_load_period(programs, context_);
-  if (context_.traffic && std::ranges::binary_search(experiment.measure.goodput_hosts, id_))
-    tell_of_goodput_window(programs, context_);
+  if (context_.traffic) ask_for_new_bytes(programs, context_);
   const HostSettings& settings = experiment.host.of(id_);
   contract::HostConfig config{.id = id_,
                               .host_count = context_.topology.hosts(),

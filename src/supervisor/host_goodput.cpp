@@ -16,11 +16,17 @@ bool HostGoodput::take(contract::Port& port, const Context& context, HostId host
   if (count > contract::Port::kReceiptsMax) return false;
   for (uint32_t i = 0; i < count; ++i) {
     const auto [start, bytes, flow] = read_once(port.receipts[i]);
-    if (!context.topology.can_send(flow.source) || flow.basis > contract::GoodputBasis::kUnknown)
-      return false;
+    if (!context.topology.can_send(flow.source) || flow.basis > contract::GoodputBasis::kReport) return false;
     if (!context.topology.has(flow.source)) continue;  // the table has no rows for switches' messages
-    const GoodputSample sample{
-        start, flow.source, nic_of(host), flow.source_port, flow.destination_port, flow.protocol, flow.basis};
+    if (start == kNever && flow.basis != contract::GoodputBasis::kReport) {
+      (flow.basis == contract::GoodputBasis::kStack ? totals_.others_load_bytes
+                                                    : totals_.unknown_load_bytes) += bytes;
+      continue;
+    }
+    const uint16_t protocol =
+        flow.basis == contract::GoodputBasis::kReport ? GoodputSample::kReported : flow.protocol;
+    const GoodputSample sample{start,    flow.source, nic_of(host), flow.source_port, flow.destination_port,
+                               protocol, flow.basis};
     samples_.try_emplace(sample.key(), sample).first->second.bytes += bytes;
   }
   return true;
@@ -36,11 +42,13 @@ void HostGoodput::count_for_flow(const contract::GoodputWatch& watch, Period who
 
 void HostGoodput::close_epoch(const contract::Port& port, const Context& context, HostId host,
                               VirtualTime held_since, Segment& segment) {
-  const auto [stream_bytes, opaque_bytes, load_bytes, stream_load_bytes] = std::exchange(totals_, {});
+  const auto [stream_bytes, opaque_bytes, load_bytes, stream_load_bytes, others, unknown] =
+      std::exchange(totals_, {});
   if (context.traffic) {
     add_measurement(segment, LoadSample{host, load_bytes});
     if (stream_load_bytes != 0 && port.config.program_count > 1)
       add_measurement(segment, StreamLoadSample{host, stream_load_bytes});
+    if (others + unknown != 0) add_measurement(segment, OpaqueLoadSample{host, others, unknown});
     if (stream_bytes + opaque_bytes != 0)
       add_measurement(segment, ReceiptSample{host, stream_bytes + opaque_bytes, opaque_bytes});
   }

@@ -38,6 +38,7 @@ class HostGoodput {
  private:
   struct Totals {
     uint64_t stream_bytes = 0, opaque_bytes = 0, load_bytes = 0, stream_load_bytes = 0;
+    uint64_t others_load_bytes = 0, unknown_load_bytes = 0;
   };
 
   Totals totals_;  // of the epoch

@@ -209,9 +209,10 @@ void HostRdma::drop(const rdma::Arrival& arrival, DropReason reason) {
 }
 
 void HostRdma::count_goodput(const rdma::Arrival& arrival, uint32_t bytes, bool is_datagram) {
+  if (!context_.topology.has(arrival.source)) return;  // a switch's message
   const Period whole{arrival.time - nics_.rate(arrival.nic).serialization(arrival.bytes), arrival.time};
   goodput_.count(goodput_watch_, whole, bytes, is_datagram);
-  if (goodput_watch_.interval == Duration{} || !context_.topology.has(arrival.source)) return;
+  if (goodput_watch_.interval == Duration{}) return;
   const NicId from = nic_of(host_of(arrival.source)), to = nic_of(id_);  // the table goes by hosts
   const contract::UdpHeader udp =
       arrival.brief != 0

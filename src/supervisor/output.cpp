@@ -64,6 +64,9 @@ std::optional<HostOutput::Problem> HostOutput::read(ByteView journal, VirtualTim
                                  "is it printing in an endless loop?",
                                  host_, path)};
     }
+    if (context.traffic && path == kNewBytesFile &&
+        !std::ranges::binary_search(context.experiment.measure.goodput_hosts, host_))
+      continue;
     add(static_cast<FileOp::Kind>(record.kind), path, record.offset, data);
     if (context.traffic && record.kind == Kind::kRename && data == kCompletionsFile) {
       return Problem{record.time,

@@ -14,11 +14,16 @@ using nlohmann::json;
 
 std::vector<LoadRow> Rules::read_loads(const Record& record) const {
   std::vector<LoadRow> rows;
-  TableReader row(record.folder / "loads.csv",
-                  "host,offered_bytes,goodput_bytes,carried_bytes,run_goodput_bytes,run_opaque_bytes");
+  TableReader row(
+      record.folder / "loads.csv",
+      "host,offered_bytes,goodput_bytes,carried_bytes,run_received_bytes,run_opaque_bytes,received_bytes");
   while (row.next()) {
     row.expect(row.integer(0) == std::ssize(rows), "host {} should come next", rows.size());
-    rows.push_back({row.integer(1), row.integer(2), row.integer(3), row.integer(4), row.integer(5)});
+    rows.push_back({row.integer(1), row.integer(6), row.integer(3), row.integer(4), row.integer(5)});
+    const int64_t least = std::max(row.integer(3), row.integer(6) - row.integer(5));
+    row.expect(row.text(2).empty() ? row.integer(5) != 0
+                                   : row.integer(2) >= least && row.integer(2) <= row.integer(6),
+               "goodput_bytes does not fit the bytes that were received and carried");
   }
   row.expect(rows.size() == record.hosts.size(), "the run has {} hosts", record.hosts.size());
   return rows;

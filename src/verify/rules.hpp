@@ -23,7 +23,7 @@ struct Summary;
 
 struct LoadRow {
   int64_t offered = 0;
-  int64_t goodput = 0;
+  int64_t goodput = 0;  // as the stack has it: with a player's own headers and repeats
   int64_t carried = 0;
   int64_t run_goodput = 0, run_opaque = 0;
 };

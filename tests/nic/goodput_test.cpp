@@ -17,7 +17,8 @@ class Goodput : public testing::Test {
 
   GoodputMeter& start(const contract::GoodputWatch& watch) {
     port_ = std::make_unique<contract::Port>();
-    port_->config = {.mtu = 1500, .goodput_watch = watch, .link_rates = {Rate{100'000'000'000}}};
+    port_->config = {
+        .host_count = 1, .mtu = 1500, .goodput_watch = watch, .link_rates = {Rate{100'000'000'000}}};
     table_.clear();
     return meter_.emplace(*port_, arena_, [] { table(); });
   }
@@ -48,8 +49,28 @@ TEST_F(Goodput, a_packet_counts_evenly_from_its_first_bit_to_its_last) {
                             {{kTimeZero + 1us, 0}, 64},
                             {{kTimeZero + 1us, 1}, 300},
                             {{kTimeZero + 1us, 2}, 350}}));
-  const auto [stream, opaque, load, in_streams] = port_->goodput;
-  EXPECT_EQ(std::tuple(stream, opaque, load), std::tuple(1000, 500, 500 + 400));
+  const contract::GoodputTotals& sums = port_->goodput;
+  EXPECT_EQ(std::tuple(sums.stream_bytes, sums.opaque_bytes, sums.load_bytes),
+            std::tuple(1000, 500, 500 + 400));
+}
+
+TEST_F(Goodput, an_arrival_is_for_those_that_can_take_it) {
+  using enum contract::GoodputBasis;
+  DatagramOwners owners(arena_);
+  const auto basis_of = [&](uint8_t protocol, uint16_t port = 0) {
+    return owners.basis_of({.destination_port = port, .protocol = protocol});
+  };
+  EXPECT_EQ(basis_of(contract::kProtocolTcp), kUnknown);
+  owners.note_socket(0, true, DatagramOwners::kAnyProtocol);
+  owners.note_reporter(0);
+  EXPECT_EQ(basis_of(contract::kProtocolTcp), kAwaitsReport);
+  for (const bool plays : {true, false}) {
+    owners.note_socket(plays ? 0 : 1, plays, contract::kProtocolUdp);
+    owners.take_port(7, plays);
+  }
+  EXPECT_EQ(basis_of(contract::kProtocolUdp, 7), kUnknown);
+  owners.free_port(7, true);
+  EXPECT_EQ(basis_of(contract::kProtocolUdp, 7), kStack);
 }
 
 TEST_F(Goodput, the_load_is_the_same_with_and_without_a_table) {

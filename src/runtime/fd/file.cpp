@@ -2,6 +2,7 @@
 
 #include "runtime/fs/process_files.hpp"
 #include "runtime/kernel.hpp"
+#include "runtime/player_marks.hpp"
 
 namespace slowlight::runtime {
 
@@ -52,6 +53,7 @@ long File::await_on(WaitQueue& queue, uint32_t interest, VirtualTime deadline, b
 }
 
 [[gnu::noinline]] void File::close() {
+  if (udp_port != 0) mark_udp_port(*this, 0);
   notify(kFileClosed);
   delete this;
 }

@@ -119,6 +119,7 @@ class File {
 
   // Its number in the host's Linux, if it is a socket or a BPF object there.
   virtual int kernel_descriptor() const { return -1; }
+  virtual void read_kernel_name(void* /*address*/, uint32_t /*bytes*/) {}  // such a socket's local one
 
   // mmap() asks this first, of a mapping that has no place yet. It may block, and make the mapping read-only.
   virtual long admit(Mapping&, uint64_t /*bytes*/) { return 0; }
@@ -169,7 +170,8 @@ class File {
   WaitQueue waiters;
   int flags;
   const FileKind kind;
-  bool is_udp = false;
+  enum class UdpOwner : uint8_t { kUnnoted, kPlayer, kOther } udp_owner{};  // see player_marks.hpp
+  uint16_t udp_port = 0;
   uint16_t permissions = 0777;  // of a socket
 
  private:

@@ -133,6 +133,7 @@ NodeFile::NodeFile(Node& node, int flags) : File(FileKind::kNode, flags), node(n
 }
 
 NodeFile::~NodeFile() {
+  forget_new_bytes(*this);
   if (linked()) flush_stores(node);
   if (node.data != nullptr && node.size == 0) node.record(Change::kResize);  // for the digest
   file_system().locks.release_all(node, LockOwner::of(*this));
@@ -182,6 +183,10 @@ long NodeFile::seek(int64_t offset, int whence) {
 }
 
 long NodeFile::ioctl(uint32_t request, uintptr_t argument) {
+  if (request == contract::NewBytesRing::kRequest && node.name == kNewBytesFile) {
+    watch_new_bytes(*this, argument);
+    return 0;
+  }
   if (request != FIONREAD || node.type != NodeType::kFile) return -ENOTTY;
   return write_guest(GuestPtr<void>(argument), static_cast<int>(node.size - position)) ? 0 : -EFAULT;
 }

@@ -4,18 +4,40 @@
 
 #include "base/guest_paths.hpp"
 #include "runtime/fs/file_system.hpp"
+#include "runtime/guest_memory.hpp"
 #include "runtime/link/link.hpp"
 #include "runtime/sched/host.hpp"
 #include "runtime/text.hpp"
 
 namespace slowlight::runtime {
+
+using contract::NewBytesRing;
+
+struct NewBytesWatch {
+  const File* file;
+  int thread;
+  uintptr_t ring;
+  uint64_t taken = 0;
+  NewBytesWatch* next;
+};
+
 namespace {
 
 std::span<const ProgramConfig> all_programs() {
   return {link::port().config.programs, link::port().config.program_count};
 }
 
-nic::DatagramOwners& datagram_owners() { return this_host().devices[0].nic.goodput().owners(); }
+nic::GoodputMeter& goodput_meter() { return this_host().devices[0].nic.goodput(); }
+nic::DatagramOwners& datagram_owners() { return goodput_meter().owners(); }
+
+void count_new_row(const NewBytesRing::Row& row) {
+  const HostConfig& config = link::port().config;
+  if (row.source >= config.host_count || row.source == config.id || row.time_ns < to_ns(config.uptime))
+    return;
+  goodput_meter().count_report(time_from_ns(std::min(row.time_ns - to_ns(config.uptime), to_ns(kNever) - 1)),
+                               {nic_of(HostId{row.source}), row.source_port, row.destination_port},
+                               row.bytes);
+}
 
 void leave_mark(JournalRecord::Kind change, std::string_view name, std::string_view data) {
   link::journal(change, (Text() << name << this_process().program).view(), 0, data);
@@ -35,16 +57,44 @@ void mark_writer(const Node& file, std::string_view bytes) {
   if (file.name == kCountersFile) leave_mark(JournalRecord::Kind::kAppend, kCountersByFile, bytes);
 }
 
-void mark_datagram_user(uint8_t protocol) {
+bool mark_datagram_user(uint32_t protocol) {
+  if (!link::port().config.has_traffic) return false;
   const uint32_t program = this_process().program;
-  if (all_programs()[program].plays_flows && datagram_owners().note_players_socket(program, protocol) &&
-      std::ranges::count(all_programs(), true, &ProgramConfig::plays_flows) > 1)
+  const auto players = std::ranges::count(all_programs(), true, &ProgramConfig::plays_flows);
+  if (datagram_owners().note_socket(program, all_programs()[program].plays_flows, protocol) && players > 1)
     leave_mark(JournalRecord::Kind::kCreate, kDatagramsByFile, {});
+  return players != 0 && goodput_meter().has_others();
 }
 
-void mark_udp_port(uint16_t port, bool is_peers) {
-  if (port != 0 && link::port().config.has_traffic && !all_programs()[this_process().program].plays_flows)
-    datagram_owners().note_others_port(port, is_peers);
+void mark_udp_port(File& socket, uint16_t port) {
+  const bool plays = socket.udp_owner == File::UdpOwner::kPlayer;
+  if (socket.udp_port != 0) datagram_owners().free_port(socket.udp_port, plays);
+  if ((socket.udp_port = port) != 0) datagram_owners().take_port(port, plays);
+}
+
+void watch_new_bytes(const File& file, uintptr_t ring) {
+  if (!goodput_meter().tabulates()) return;
+  forget_new_bytes(file);
+  NewBytesWatch*& first = this_host().new_bytes;
+  first = arena().create<NewBytesWatch>(NewBytesWatch{&file, this_thread().tid, ring, 0, first});
+}
+
+void forget_new_bytes(const File& file) {
+  NewBytesWatch** watch = &this_host().new_bytes;
+  while (*watch && (*watch)->file != &file) watch = &(*watch)->next;
+  if (*watch) arena().destroy(std::exchange(*watch, (*watch)->next));
+}
+
+[[gnu::noinline]] void take_new_bytes() {
+  for (NewBytesWatch* watch = this_host().new_bytes; watch; watch = watch->next) {
+    if (watch->thread != this_thread().tid) continue;
+    const auto [ring, passed] = guest_readable(GuestPtr<const NewBytesRing>(watch->ring));
+    if (!passed) continue;
+    const uint64_t count = ring->count;
+    for (uint64_t left = std::min<uint64_t>(count - std::exchange(watch->taken, count), NewBytesRing::kRows);
+         left != 0; --left)
+      count_new_row(ring->rows[(count - left) % NewBytesRing::kRows]);
+  }
 }
 
 }  // namespace slowlight::runtime

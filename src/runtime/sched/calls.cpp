@@ -7,6 +7,7 @@
 #include "runtime/cpu/fixed_cpu.hpp"
 #include "runtime/debug/report.hpp"
 #include "runtime/memory/address_space.hpp"
+#include "runtime/player_marks.hpp"
 #include "runtime/process/ending.hpp"
 #include "runtime/process/lifecycle.hpp"
 #include "runtime/sched/computing.hpp"
@@ -129,6 +130,8 @@ const SyscallEntry* entry_of_call(const Thread& thread) {
     thread.calibration.note_other_call();
   }
   if (this_host().debugged) debug::report(DebugEvent::Kind::kCall, number, name_of_call(number));
+  if (this_host().new_bytes) [[unlikely]]
+    take_new_bytes();
   this_host().repeats.begin_call();
   const long result = entry ? run_call(thread, number, *entry) : unknown_call(number);
   this_host().repeats.end_call(find_calm(this_host(), thread));

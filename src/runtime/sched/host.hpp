@@ -38,6 +38,7 @@ class JointSkipper;
 class Rehearsal;
 struct FileOwner;
 struct FutexWaiter;
+struct NewBytesWatch;
 struct Process;
 struct SignalTimer;
 struct UnixEnclosures;
@@ -332,6 +333,8 @@ struct Host : HostCommon {
   bool has_niceness = false;    // likewise
   bool is_dying = false;        // it has crashed, and its threads unwind, which takes no time
   bool terminated = false;      // the run has ended and SIGTERM has been sent
+
+  NewBytesWatch* new_bytes = nullptr;  // see player_marks.hpp
   WaitQueue backing_off;
   uint32_t programs_alive = 0;
   bool has_drained = false;  // see HostConfig::drains

@@ -11,7 +11,7 @@ constexpr uint32_t kPrefetchedMessages = 16;
 
 [[gnu::hot, gnu::flatten]] long sys_sendto(int fd, GuestPtr<void> data, size_t bytes, int flags,
                                            GuestPtr<const void> guest_to, int to_bytes) {
-  SocketRef socket;
+  BindingSocketRef socket;
   if (!socket.find(fd)) return socket.pass_on();
   const GuestVector vector{data, std::min(bytes, kTransferBytesMax)};
   Buffers buffers({&vector, 1});
@@ -105,7 +105,7 @@ constexpr uint32_t kPrefetchedMessages = 16;
 }
 
 [[gnu::hot, gnu::flatten]] long sys_sendmsg(int fd, GuestPtr<const msghdr> guest_header, int flags) {
-  SocketRef socket;
+  BindingSocketRef socket;
   bool whole = false;
   if (!socket.find(fd)) return socket.pass_on();
   return send_message(*socket, guest_header, socket->call_flags(flags), whole);
@@ -127,7 +127,7 @@ bool holds_already(const uint32_t* checked, uint32_t value) {
 
 [[gnu::hot, gnu::flatten]] long sys_sendmmsg(int fd, GuestPtr<mmsghdr> guest_headers, uint32_t count,
                                              int flags) {
-  SocketRef socket;
+  BindingSocketRef socket;
   if (!socket.find(fd)) return socket.pass_on();
   count = std::min<uint32_t>(count, UIO_MAXIOV);
   flags = socket->call_flags(flags);

@@ -6,6 +6,7 @@
 #include "runtime/fd/descriptors.hpp"
 #include "runtime/kernel.hpp"
 #include "runtime/network_stack.hpp"
+#include "runtime/player_marks.hpp"
 #include "runtime/sched/host.hpp"
 
 namespace slowlight::runtime {
@@ -131,6 +132,19 @@ VirtualTime Socket::send_deadline() const { return deadline_by(send_timeout_); }
 }
 
 long SocketRef::pass_on() const { return file_ ? file_->take_socket_call() : -EBADF; }
+
+// The port lies at the same place in both families' addresses.
+[[gnu::noinline]] void BindingSocketRef::note_port() {
+  if (file_->udp_port != 0 && !may_unbind_) return;
+  SocketAddress name;
+  name.set(sockaddr_in6{});
+  if (Socket* socket = Socket::of(file_.get())) {
+    socket->local_name(name);
+  } else {
+    file_->read_kernel_name(&name.storage, name.bytes);
+  }
+  mark_udp_port(*file_.get(), __builtin_bswap16(name.as<sockaddr_in>().sin_port));
+}
 
 bool may_see_packets() { return this_process().credentials.capabilities[0].effective >> CAP_NET_RAW & 1; }
 

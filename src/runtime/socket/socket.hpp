@@ -106,8 +106,23 @@ class SocketRef {
   Socket* operator->() const { return static_cast<Socket*>(file_.get()); }
   Socket& operator*() const { return *operator->(); }
 
- private:
+ protected:
   FileRef file_;
+};
+
+// For a call that may give the socket a port. See mark_udp_port().
+class BindingSocketRef : public SocketRef {
+ public:
+  explicit BindingSocketRef(bool may_unbind = false) : may_unbind_(may_unbind) {}
+  ~BindingSocketRef() {
+    if (file_ && file_->udp_owner != File::UdpOwner::kUnnoted) [[unlikely]]
+      note_port();
+  }
+
+ private:
+  void note_port();
+
+  bool may_unbind_;
 };
 
 // Whether the calling process may open raw and packet sockets.

@@ -4,8 +4,10 @@
 #include "runtime/bpf.hpp"
 #include "runtime/fd/descriptors.hpp"
 #include "runtime/kernel.hpp"
+#include "runtime/link/link.hpp"
 #include "runtime/network_stack.hpp"
 #include "runtime/player_marks.hpp"
+#include "runtime/sched/host.hpp"
 #include "runtime/socket/socket.hpp"
 
 namespace slowlight::runtime {
@@ -30,15 +32,8 @@ int opaque_protocol(int domain, int type, int protocol) {
   if ((domain != AF_INET && domain != AF_INET6) || contract::is_icmp(protocol)) return 0;
   if (protocol == 0) return type == SOCK_DGRAM ? IPPROTO_UDP : 0;
   const bool is_stream = protocol == IPPROTO_TCP || protocol == IPPROTO_MPTCP || protocol == IPPROTO_SCTP;
-  return is_stream && type != SOCK_RAW ? 0 : protocol;
-}
-
-// The port lies at the same place in both families' addresses.
-void note_port(int fd, GuestPtr<const void> address, bool is_peers) {
-  const File* file = descriptors().find(fd);
-  if (sockaddr_in named;
-      file != nullptr && file->is_udp && read_guest(named, address.as<const sockaddr_in>()))
-    mark_udp_port(__builtin_bswap16(named.sin_port), is_peers);
+  if (type == SOCK_RAW || protocol == IPPROTO_UDP || protocol == IPPROTO_UDPLITE) return protocol;
+  return is_stream ? 0 : nic::DatagramOwners::kAnyProtocol;
 }
 
 long sys_socket(int domain, int type, int protocol) {
@@ -47,8 +42,11 @@ long sys_socket(int domain, int type, int protocol) {
   if (const long error = make_socket(domain, type & ~kTypeFlags, protocol, made)) return error;
   made->flags |= type & SOCK_NONBLOCK;
   const int opaque = opaque_protocol(domain, type & ~kTypeFlags, protocol);
-  made->is_udp = opaque == IPPROTO_UDP;
-  if (opaque != 0) mark_datagram_user(opaque);
+  if (opaque != 0 && mark_datagram_user(opaque) && opaque == IPPROTO_UDP &&
+      (type & ~kTypeFlags) != SOCK_RAW) {
+    const bool plays = link::port().config.programs[this_process().program].plays_flows;
+    made->udp_owner = plays ? File::UdpOwner::kPlayer : File::UdpOwner::kOther;
+  }
   return descriptors().install(made, type & SOCK_CLOEXEC);
 }
 
@@ -67,18 +65,17 @@ long sys_socketpair(int domain, int type, int protocol, GuestPtr<int> guest_fds)
   return descriptors().install_pair(first, second, type & SOCK_CLOEXEC, guest_fds);
 }
 
-template <long (Socket::*kMethod)(const SocketAddress&), bool kIsPeers>
+template <long (Socket::*kMethod)(const SocketAddress&)>
 long sys_with_address(int fd, GuestPtr<const void> guest_address, int bytes) {
-  SocketRef socket;
+  BindingSocketRef socket(/*may_unbind=*/true);
   SocketAddress address;
-  note_port(fd, guest_address, kIsPeers);
   if (!socket.find(fd)) return socket.pass_on();
   if (const long error = address.read_from(guest_address, bytes)) return error;
   return (*socket.*kMethod)(address);
 }
 
-constexpr auto sys_bind = sys_with_address<&Socket::bind, false>;
-constexpr auto sys_connect = sys_with_address<&Socket::connect, true>;
+constexpr auto sys_bind = sys_with_address<&Socket::bind>;
+constexpr auto sys_connect = sys_with_address<&Socket::connect>;
 
 template <long (Socket::*kMethod)(SocketAddress&)>
 long sys_name(int fd, GuestPtr<void> guest_address, GuestPtr<socklen_t> guest_bytes) {

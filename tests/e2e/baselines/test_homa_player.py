@@ -31,10 +31,9 @@ def test_hosts_that_are_cut_off_hold_up_no_other_flow(lab, silent):
     assert times[15:] == pytest.approx(times_ms(others), rel=0.01)
 
 
-@pytest.mark.parametrize("window", [{}, {"to": "3ms"}])
-def test_goodput_ends_with_what_has_come_of_unfinished_requests(lab, window):
+def test_goodput_ends_with_what_has_come_of_unfinished_requests(lab):
     settings = listing(lab, [(1, 0, 5000, 100), (1, 0, "endless", 4000)], TEST_GUESTS / "homa_over_udp",
-                       topology=fat_tree(1, 1, 2), stop="4100us", measure={"goodput": 0, **window})
+                       topology=fat_tree(1, 1, 2), stop="4100us", measure={"goodput": 0})
     settings["programs"][0]["env"] = {"UNDER_WAY": "1"}
-    rows = [row.split(",")[1:] for row in lab.run(settings).text(0, "new_bytes.csv").split()]
-    assert rows == [["1", "0", "0", "5000"], ["1", "0", "0", "492"]]  # less the label
+    # The stand-in's bytes come in UDP, so no row can take them. The label does not count.
+    assert f"has {5000 + 492} bytes that had not come" in str(lab.run(settings).summary["warnings"])

@@ -25,3 +25,10 @@ def test_sends_what_its_socket_form_does(lab, routing):
 def test_has_one_digest_on_any_placement_with_a_counted_cpu(lab):
     alone, spread = (play(lab, "transport-dpdk", "--local", n, cpu="counted") for n in (1, 3))
     assert alone.digest == spread.digest
+
+
+def test_its_goodput_is_its_flows_bytes(lab):
+    output = play(lab, "transport-dpdk", measure={"goodput": "all"})
+    goodput, flows = (sum(int(row["bytes"]) for row in output.table(name))
+                      for name in ("goodput.csv", "flows.csv"))
+    assert goodput == flows

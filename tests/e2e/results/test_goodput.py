@@ -53,7 +53,7 @@ def test_an_sctp_packet_that_linux_refuses_is_a_drop(lab):
 
 
 @pytest.mark.parametrize("stack", ["model", "linux"])
-def test_what_only_a_raw_socket_gets_counts_whole(lab, stack):
+def test_what_only_a_raw_socket_gets_counts_whole_unless_it_is_a_stream(lab, stack):
     """The program has its own protocol then, whose headers and repeats the stack cannot know."""
     listener = """
         import socket, time
@@ -68,9 +68,9 @@ def test_what_only_a_raw_socket_gets_counts_whole(lab, stack):
                 socket.socket(type=socket.SOCK_RAW, proto=number).sendto(reset, ("198.18.0.1", 0))"""
     output = lab.run(experiment(python(0, listener), python(7, sender, start="1ms"), measure={"goodput": 0},
                                 host={"stack": stack, "rx_delay": "1us"}, topology=fat_tree(mtu=1500)))
-    rows = [(row["protocol"], row["src_port"], int(row["bytes"])) for row in output.table("goodput.csv")]
-    assert sum((Counter({row[:2]: row[2]}) for row in rows), Counter()) == {
-        (number, "0"): 3200 for number in ("6", "132", "200")}
+    rows = [(row["protocol"], row["src_port"], row["bytes"]) for row in output.table("goodput.csv")]
+    assert {row for row in rows if row[0] != "200"} == {("6", "0", ""), ("132", "0", "")}
+    assert sum(int(row[2]) for row in rows if row[:2] == ("200", "0")) == 3200
 
 
 STREAM_READER = """

@@ -98,7 +98,7 @@ def test_repeats_are_not_carried_load(lab):
     traffic = listed(lab, "0,1,10000000,0")
     whole = play(lab, traffic, **lossy)
     fct_ns = int(whole.table("flows.csv")[0]["fct_ns"])
-    assert int(whole.table("loads.csv")[1]["run_goodput_bytes"]) > 15_000_000
+    assert int(whole.table("loads.csv")[1]["run_received_bytes"]) > 15_000_000
     assert loads(whole)["carried_load"] == pytest.approx(8e7 / fct_ns / 400)
     half = play(lab, {**traffic, "measure": {"to": f"{fct_ns // 2}ns"}}, **lossy)
     assert loads(half)["carried_load"] == pytest.approx(loads(whole)["carried_load"], rel=0.15)

@@ -59,7 +59,6 @@ def test_a_window_has_the_rate_of_a_flow_that_fills_its_link(lab):
 
 
 def test_an_aborted_run_has_the_whole_run_s_cells_or_empty_ones(lab):
-    """h0 holds its last report until it ends."""
     (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n1,0,2000000,0\n2,3,1000,9000000\n")
     settings = experiment(player("transport"), traffic={"file": "flows.csv"},
                           measure={"goodput": 0, "interval": "50us"})
@@ -67,8 +66,8 @@ def test_an_aborted_run_has_the_whole_run_s_cells_or_empty_ones(lab):
     settings["programs"].append(program(2, "sh", "-c", "sleep 0.005; exit 1"))
     aborted = lab.run(settings, status=1)
     assert len(whole) > 2 and "yet to report" in str(aborted.summary["warnings"])
-    unknown = [row | {"bytes": "", "gbps": ""} for row in whole[-2:]]
-    assert aborted.table("goodput.csv") == whole[:-2] + unknown
+    unknown = [row | {"bytes": "", "gbps": ""} for row in whole[-1:]]
+    assert aborted.table("goodput.csv") == whole[:-1] + unknown
     slowlight("verify", aborted.path)
 
 
@@ -113,6 +112,15 @@ def test_an_own_player_has_what_it_reports_when_that_came_or_an_empty_cell(lab, 
     slowlight("report", output.path)
 
 
+def test_a_report_after_the_window_counts_for_what_came_within_it(lab):
+    (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n1,0,1000,0\n")
+    script = OWN_PLAYER % (True, "1,9000,9000,1000")
+    own = program("0-1", "/usr/bin/python3", "-c", script, "{index}", "{flows}")
+    output = lab.run(experiment(own, traffic={"file": "flows.csv"},
+                                measure={"goodput": 0, "to": "3ms", "interval": "1ms"}))
+    assert [(row["start_ns"], row["bytes"]) for row in output.table("goodput.csv")] == [("1000000", "1000")]
+
+
 SILENT_TCP = ["env", "-u", "SLOWLIGHT_PLAYERS", GUESTS / "tcp", "{index}", "{flows}", "--port", 12000]
 SILENT_UDP = ["env", "-u", "SLOWLIGHT_LOAD_TO_NS", GUESTS / "minimal", "{index}", "{flows}"]
 
@@ -130,7 +138,7 @@ def test_a_silent_player_beside_one_that_reports_keeps_its_bytes_if_it_uses_stre
         traffic={"duration": "2ms", "measure": {"from": "1ms"}, "backgrounds": backgrounds}))
     assert any(not row["fct_ns"] and row["class"] == "other0" for row in output.table("flows.csv"))
     flows = output.summary["flows"]
-    bits = 8 * sum(int(row["goodput_bytes"]) for row in output.table("loads.csv"))
+    bits = 8 * sum(int(row["received_bytes"]) for row in output.table("loads.csv"))
     goodput = bits / (HOSTS * 100 * (flows["carried_to_ns"] - flows["load_from_ns"]))
     assert flows["carried_load"] == (pytest.approx(goodput, rel=0.01) if is_known else None)
     slowlight("verify", output.path)

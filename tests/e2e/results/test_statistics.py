@@ -227,7 +227,7 @@ def test_a_silent_receiver_is_blamed_unless_the_run_was_aborted(lab, last, exit_
     settings["programs"] += [program(0, COUNTER, "udp", "198.18.0.2", 9001, 4000, 1, start="10us"),
                              program(0, last, start="2ms")]
     output = lab.run(settings, status=exit_status)
-    assert column(output.table("loads.csv"), "run_goodput_bytes") == [0, 4000]
+    assert column(output.table("loads.csv"), "run_received_bytes") == [0, 4000]
     assert ("h1 never reported flow 0" in str(output.summary["warnings"])) == (exit_status == 0)
 
 

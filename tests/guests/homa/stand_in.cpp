@@ -9,6 +9,7 @@
 // come from h1.
 #include <netinet/in.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -111,7 +112,8 @@ int __wrap_setsockopt(int, int level, int, const void* value, socklen_t) {
   return 0;
 }
 
-int __wrap_ioctl(int, unsigned long, SocketState* state) {
+int __wrap_ioctl(int fd, unsigned long request, SocketState* state) {
+  if (_IOC_TYPE(request) != 'h') return static_cast<int>(syscall(SYS_ioctl, fd, request, state));
   for (const CallState& call : begun_again) state->calls[state->call_count++] = call;
   if (getenv("UNDER_WAY"))
     state->calls[state->call_count++] = {UINT64_MAX, {AF_INET, htons(10001)}, {}, -1, {}, 1000, 500};

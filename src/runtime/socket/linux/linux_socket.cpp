@@ -75,6 +75,10 @@ class LinuxSocket final : public File {
 
   int kernel_descriptor() const override { return descriptor_ ? descriptor_->fd : -1; }
 
+  void read_kernel_name(void* address, uint32_t bytes) override {
+    if (descriptor_) library().call(__NR_getsockname, words_of(descriptor_->fd, address, &bytes));
+  }
+
   void linger() override {
     KernelDescriptor* closing = std::exchange(descriptor_, nullptr);
     library().call(__NR_close, words_of(closing->fd));

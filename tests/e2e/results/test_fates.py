@@ -1,0 +1,139 @@
+"""Each cell of goodput is what the programs read for the first time, or is empty."""
+import random
+
+import pytest
+
+from baselines.test_own_paths import listing
+from harness import GUESTS, experiment, fat_tree, program, slowlight
+from linux_hosts import python
+from reports.test_paper_figures import drawn, table
+
+RACK = fat_tree(1, 1, 3)
+SERVER = """
+    import socket
+    sock = socket.socket(type=socket.SOCK_DGRAM)
+    sock.bind(("", 5353))
+    for _ in range(60):
+        sock.sendto(bytes(1000), sock.recvfrom(8)[1])
+"""
+CLIENT = """
+    import socket
+    for prepare in (lambda sock: 0, lambda sock: sock.bind(("", 0)), lambda sock: sock.connect(("h0", 5353))):
+        sock = socket.socket(type=socket.SOCK_DGRAM)
+        prepare(sock)
+        for _ in range(20):
+            sock.sendto(b"ask", ("h0", 5353))
+            assert len(sock.recv(2000)) == 1000
+"""
+# Of one flow in 100 datagrams. It holds back the end of its report, as a buffer would.
+LAZY_PLAYER = """
+import socket, sys, time
+sock = socket.socket(type=socket.SOCK_DGRAM)
+sock.bind(("", 9000))
+file, text = open("new_bytes.csv", "a"), ""
+for _ in range(100):
+    if sys.argv[1] == "1":
+        time.sleep(1e-5)
+        sock.sendto(bytes(1000), ("h0", 9000))
+    else:
+        sock.recv(1000)
+        text += str(time.monotonic_ns()) + ",1,9000,9000,1000\\n"
+print(text[:%d], end="", file=file, flush=True)
+if sys.argv[1] == "0":
+    print(0, time.monotonic_ns(), sep=",", file=open("completions.csv", "a"), flush=True)
+time.sleep(1)
+"""
+
+
+def total(rows, column="bytes"):
+    return sum(int(row[column]) for row in rows)
+
+
+@pytest.mark.parametrize("stack", ["model", "linux"])
+def test_a_client_beside_a_player_has_what_it_read(lab, stack):
+    settings = listing(lab, [(2, 1, 50_000, 100), (2, 1, 50_000, 3000)], "transport", topology=RACK,
+                       host={"stack": stack}, measure={"goodput": 1})
+    settings["programs"] += [python(0, SERVER), python(1, CLIENT, start="200us")]
+    output = lab.run(settings)
+    rows = output.table("goodput.csv")
+    assert [total(row for row in rows if row["src"] == src) for src in "02"] == [60_000, 100_000]
+    assert output.table("loads.csv")[1]["goodput_bytes"] == "160000"
+    slowlight("verify", output.path)
+
+
+@pytest.mark.parametrize("guest, host", [
+    ("minimal", {}), ("transport", {}), ("sctp", {}), ("transport", {"stack": "linux"})])
+def test_both_tables_leave_out_a_players_repeats(lab, guest, host):
+    output = lab.run(listing(lab, [(src, 0, 500_000, 100) for src in (1, 2)], guest, topology=RACK, host=host,
+                             faults=[{"link": "h0>tor0", "loss": "20%"}], measure={"goodput": "all"}))
+    loads = output.table("loads.csv")
+    assert [int(row["goodput_bytes"]) for row in loads] == [total(output.table("goodput.csv")), 0, 0]
+    assert int(loads[0]["received_bytes"]) > int(loads[0]["goodput_bytes"]) == 1_000_000
+    slowlight("verify", output.path)
+
+
+@pytest.mark.parametrize("guest", ["transport", "sctp", "minimal"])
+@pytest.mark.parametrize("cpu", ["free", "counted"])
+def test_a_crash_loses_no_goodput(lab, guest, cpu):
+    draw = random.Random(guest + cpu)
+    flows = [(draw.choice([0, 2]), 1, draw.randint(1, 300_000), 500 * place) for place in range(6)]
+    output = lab.run(listing(lab, [*flows, (0, 2, 1000, 9000)], guest, topology=RACK, host={"cpu": cpu},
+                             faults=[{"host": 1, "crash": True, "at": "8ms"}], stop="20ms",
+                             measure={"goodput": 1, "interval": "1ms"}))
+    assert total(output.table("goodput.csv")) == sum(size for _, _, size, _ in flows)
+
+
+@pytest.mark.parametrize("kept_rows, more_bytes, has_known", [(50, 7, True), (50, 0, False), (0, 0, False)])
+def test_a_report_without_its_end_leaves_cells_empty(lab, kept_rows, more_bytes, has_known):
+    (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n1,0,100000,0\n")
+    kept = kept_rows * len("1000000000000,1,9000,9000,1000\n") + more_bytes
+    own = program("0-1", "/usr/bin/python3", "-c", LAZY_PLAYER % kept, "{index}", "{flows}")
+    output = lab.run(experiment(own, traffic={"file": "flows.csv"},
+                                measure={"goodput": 0, "interval": "100us"}))
+    cells = [row["bytes"] for row in output.table("goodput.csv")]
+    assert len(cells) >= 10 and not any(cells[5:]) and all(cells[:4]) == has_known
+    assert "new_bytes.csv lacks" in str(output.summary["warnings"])
+
+
+def test_an_ipv6_option_is_no_goodput(lab):
+    receive = "import socket; s = socket.socket(10, socket.SOCK_DGRAM); s.bind(('::', 9)); s.recv(200)"
+    send = ("import socket; s = socket.socket(10, socket.SOCK_DGRAM);"
+            "s.setsockopt(41, socket.IPV6_DSTOPTS, bytes([0, 0, 30, 4, 1, 2, 3, 4]));"
+            "s.sendto(bytes(104), ('2001:2::1', 9))")
+    output = lab.run(experiment(python(0, receive), python(1, send, start="1ms"),
+                                host={"stack": "linux", "ipv6": True}, measure={"goodput": 0}))
+    assert [(row["protocol"], row["dst_port"], row["bytes"]) for row in output.table("goodput.csv")] == [
+        ("17", "9", "104")]
+
+
+def test_a_switchs_messages_are_in_neither_table(lab):
+    (lab.inputs / "tell.c").write_text("""#include "slowlight_switch.h"
+static void start(const struct switch_device* s) { switch_set_timer(0, 1010000000); }
+static void timer(const struct switch_device* s, uint32_t number) {
+  const struct switch_message message = {.from = 1, .destination_port = 9, .payload_bytes = 64};
+  switch_send_to_host(0, SWITCH_NONE, &message);
+}
+const struct switch_hooks hooks = {.sends = 1, .start = start, .timer = timer};""")
+    settings = listing(lab, [(1, 0, 500_000, 1000)], "tcp", topology=RACK, switch={"own": {"code": "tell.c"}},
+                       measure={"goodput": 0})
+    settings["programs"].append(python(0, """
+        import socket
+        sock = socket.socket(type=socket.SOCK_DGRAM)
+        sock.bind(("", 9))
+        print(len(sock.recv(99)), flush=True)
+    """))
+    output = lab.run(settings)
+    assert output.text(0, "stdout.2") == "64\n"
+    assert int(output.table("loads.csv")[0]["goodput_bytes"]) == total(output.table("goodput.csv"))
+    slowlight("verify", output.path)
+
+
+def test_the_report_draws_a_program_beside_the_flows(lab):
+    settings = listing(lab, [(2, 1, 5000, 100), (2, 1, 5000, 3000)], GUESTS / "tcp", topology=RACK,
+                       measure={"goodput": 1, "interval": "100us"})
+    settings["programs"] += [python(0, SERVER), python(1, CLIENT, start="200us")]
+    output = lab.run(settings)
+    figures = drawn(lab, output.path)
+    assert "h0 to h1" in set(table(figures / "goodput-of-each-flow.csv").series)
+    measured = table(output.path / "goodput.csv").gbps.sum()
+    assert table(figures / "total-goodput.csv").gbps.sum() == pytest.approx(measured, rel=0.01)
