@@ -190,11 +190,8 @@ bool Host::take_lists(std::vector<Sent>& departures) {
   if (const char* damaged = packets_.take_lists(interval_, departures)) return fail_overwritten(damaged);
   if (rdma_ && !rdma_->take_lists(nics_interval(), departures))
     return fail_overwritten("list of RDMA commands");
-  if (interval_.is_after_end()) {
-    port_.receipt_count = 0;
-  } else if (!goodput_.take(port_, context_, id_)) {
+  if (!goodput_.take(port_, context_, id_, interval_.is_after_end()))
     return fail_overwritten("list of goodput");
-  }
   if (journal_bytes == 0) return true;
   const Bytes journal(block_.at(contract::block::kJournal.offset), journal_bytes);
   return take_journal(journal);

@@ -4,8 +4,8 @@
 
 namespace slowlight::supervisor {
 
-bool HostGoodput::take(contract::Port& port, const Context& context, HostId host) {
-  const contract::GoodputTotals more = read_once(port.goodput);
+bool HostGoodput::take(contract::Port& port, const Context& context, HostId host, bool is_after_end) {
+  const contract::GoodputTotals more = is_after_end ? contract::GoodputTotals{} : read_once(port.goodput);
   const uint32_t count = read_once(port.receipt_count);
   port.goodput = {};
   port.receipt_count = 0;
@@ -17,6 +17,7 @@ bool HostGoodput::take(contract::Port& port, const Context& context, HostId host
   for (uint32_t i = 0; i < count; ++i) {
     const auto [start, bytes, flow] = read_once(port.receipts[i]);
     if (!context.topology.can_send(flow.source) || flow.basis > contract::GoodputBasis::kReport) return false;
+    if (is_after_end && flow.basis != contract::GoodputBasis::kReport) continue;
     if (!context.topology.has(flow.source)) continue;  // the table has no rows for switches' messages
     if (start == kNever && flow.basis != contract::GoodputBasis::kReport) {
       (flow.basis == contract::GoodputBasis::kStack ? totals_.others_load_bytes

@@ -11,8 +11,8 @@ namespace slowlight::supervisor {
 
 class HostGoodput {
  public:
-  // Empties the port's totals and list. False if they make no sense.
-  bool take(contract::Port& port, const Context& context, HostId host);
+  // Empties the port's totals and list. False if they make no sense. After the run's end only reports count.
+  bool take(contract::Port& port, const Context& context, HostId host, bool is_after_end);
 
   // The payload of a packet that an RDMA NIC has accepted, which came in during `whole`: for the totals, and
   // for the table.
