@@ -304,15 +304,14 @@ Outcome run_standby(const StandbyOptions& options) {
   }
   if (options.join_timeout > 0s) cluster.policy.join_timeout = options.join_timeout;
   process.reset();
-  const Outcome outcome =
-      Cluster(cluster, options.output / kLocalStateFolder)
-          .run({.output = options.output,
-                .resumes = true,
-                .named_run = verdict.term.run,
-                .takes_over = true,
-                .ended = verdict.end,
-                .interregnum = verdict.end ? std::nullopt : std::optional(verdict.interregnum),
-                .followed = verdict.followed});
+  Outcome outcome = Cluster(cluster, options.output / kLocalStateFolder)
+                        .run({.output = options.output,
+                              .resumes = true,
+                              .named_run = verdict.term.run,
+                              .takes_over = true,
+                              .ended = verdict.end,
+                              .interregnum = verdict.end ? std::nullopt : std::optional(verdict.interregnum),
+                              .followed = verdict.followed});
   // What has ended the run may also keep its results from being written, as a full disk does.
   const bool was_cut_short = verdict.end && verdict.end->status != Outcome::Status::kComplete;
   if (!was_cut_short || outcome.status != Outcome::Status::kRefused) return outcome;

@@ -56,15 +56,35 @@ StoredRun find_recording(const StoredRun& run, VirtualTime until, const Path& ou
   const Path folder = output / fmt::format("recording-{:016x}-h{}", run.id(), options.host);
   try {
     StoredRun earlier(folder);
-    // One that was stopped sooner may have failed of that very stop.
-    const bool was_cut =
-        earlier.end() < until && earlier.inputs().experiment.stop != run.inputs().experiment.stop;
-    if (!was_cut && earlier.has_recorded(options.host, until)) return earlier;
+    if (earlier.has_recorded(options.host, until)) return earlier;
   } catch (const InputError&) {  // there is none
   }
   fmt::print(stderr, "Running the experiment again, to record what reaches h{}. This is needed only once.\n",
              options.host);
   return run.record(options.host, until, folder, options.placement);
+}
+
+// The one whose path has the most last parts in common with `given`. Throws InputError if that does not tell.
+Path likest_namesake(const Path& given, const std::vector<Path>& candidates, FileStore& store) {
+  const auto backwards = [](const Path& path) {
+    std::vector<Path> parts(path.begin(), path.end());
+    std::ranges::reverse(parts);
+    return parts;
+  };
+  const std::vector<Path> parts = backwards(absolute(given).lexically_normal());
+  std::map<ptrdiff_t, std::vector<Path>> alike;
+  for (const Path& each : candidates) {
+    const std::vector<Path> others = backwards(each);
+    alike[std::ranges::mismatch(parts, others).in1 - parts.begin()].push_back(each);
+  }
+  const std::vector<Path>& best = alike.rbegin()->second;
+  for (const Path& rival : best) {
+    if (store.content_at(rival) == store.content_at(best[0])) continue;
+    throw InputError(
+        "the run used both {} and {}. Give the rebuilt one in a folder that is named like its own.",
+        best[0].string(), rival.string());
+  }
+  return best[0];
 }
 
 // Replaces the file of the same name that the run used, or else the host's first program.
@@ -85,7 +105,9 @@ void substitute_program(const StoredRun& run, FileStore& store, const Options& o
         store.content_at(pin.path))
       candidates.emplace_back(pin.path);
   }
-  const auto namesake = std::ranges::find(candidates, options.program.filename(), &Path::filename);
+  auto namesake = std::ranges::find(candidates, options.program.filename(), &Path::filename);
+  if (namesake != candidates.end() && namesake - candidates.begin() >= std::ssize(programs))
+    *namesake = likest_namesake(options.program, candidates, store);
   if (namesake == candidates.end() && programs.empty())
     throw InputError("h{} runs no program.", options.host);
   const std::string name = options.program.filename();

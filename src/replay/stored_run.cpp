@@ -103,7 +103,7 @@ StoredRun StoredRun::record(HostId host, VirtualTime until, const Path& output,
   }
   const bool compares_all = !compared.empty() && compared.back().ending;
   const bool is_cut = !compares_all && (until < end() || (!is_complete() && !crash_));
-  if (is_cut) experiment.stop = compared.empty() ? until : std::max(until, compared.back().end + 1ns);
+  const VirtualTime cut = compared.empty() ? until : std::max(until, compared.back().end + 1ns);
 
   fs::remove_all(output);
   fs::create_directories(output / kLedgerFolder);
@@ -127,7 +127,7 @@ StoredRun StoredRun::record(HostId host, VirtualTime until, const Path& output,
                               .run({.output = output,
                                     .resumes = true,
                                     .repeats = folder_,
-                                    .is_cut = is_cut,
+                                    .cut = is_cut ? cut : kNever,
                                     .quiet = isatty(STDOUT_FILENO) == 0});
   if (outcome.status == Outcome::Status::kRefused) {
     fs::remove_all(output);

@@ -245,7 +245,7 @@ std::vector<ReportedRun> read_runs(const std::vector<Path>& folders, std::option
   for (const Path& folder : found) {
     try {
       runs.push_back(read_run(folder, flow));
-    } catch (const Error& error) {
+    } catch (const std::runtime_error& error) {
       if (runs.empty() && &folder == &found.back()) throw;
       damaged.push_back({folder, "BROKEN", error.what()});
     }

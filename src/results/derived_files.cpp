@@ -74,6 +74,13 @@ void make_parents(const Path& path) { RoomWait::make_folders(path.parent_path())
 
 }  // namespace
 
+mode_t mode_of_entry(const std::string& path) {
+  struct stat status {};
+  const int result = lstat(ShortPath(path).c_str(), &status);
+  if (result < 0 && errno != ENOENT && errno != ENOTDIR) or_throw(result, "read " + path);
+  return result < 0 ? 0 : status.st_mode;
+}
+
 DerivedFiles::DerivedFiles(Path folder)
     : folder_(std::move(folder)), file_system_(open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
 
@@ -197,7 +204,7 @@ void DerivedFiles::rename(const std::string& from, const std::string& to) {
     for (const auto& [name, is_folder] : take_tree(unlisted_, from))
       unlisted_[to + name.substr(from.size())] = is_folder;
   }
-  if (struct stat status{}; lstat(ShortPath(folder_ / from).c_str(), &status) < 0) return;
+  if (mode_of_entry(folder_ / from) == 0) return;
   make_parents(folder_ / to);
   with_room(folder_ / to,
             [&] { return ::rename(ShortPath(folder_ / from).c_str(), ShortPath(folder_ / to).c_str()); });

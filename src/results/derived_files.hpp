@@ -19,6 +19,9 @@
 
 namespace slowlight {
 
+// As lstat gives it, or 0 if there is no such entry. Throws Error if it cannot tell.
+mode_t mode_of_entry(const std::string& path);
+
 inline constexpr const char* kFileListName = "files.csv";
 
 // Names are relative to the folder, in normal form. Missing folders are made. Calls throw Error.

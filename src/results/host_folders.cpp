@@ -37,10 +37,9 @@ void refuse_links(const Path& root, const std::string& name, bool may_be_one) {
   const std::string path = fmt::format("{}/{}{}", root.native(), name, may_be_one ? "" : "/");
   for (size_t end = path.find('/', path.size() - name.size());
        (end = path.find('/', end + 1)) != path.npos;) {
-    struct stat status {};
-    if (lstat(ShortPath(path.substr(0, end)).c_str(), &status) < 0) return;
-    if (S_ISLNK(status.st_mode))
-      throw Error("'{}' leads through a link, and may be outside its host's folder", name);
+    const mode_t mode = mode_of_entry(path.substr(0, end));
+    if (mode == 0) return;
+    if (S_ISLNK(mode)) throw Error("'{}' leads through a link, and may be outside its host's folder", name);
   }
 }
 
@@ -238,8 +237,7 @@ void for_each_host_file(const OutputContext& context, std::string_view name,
   const auto read = [&](size_t host) {
     const std::string folder = fmt::format("{}/hosts/h{}/", context.files.folder().native(), host);
     const std::string file = folder + std::string(name);
-    if (struct stat status{}; lstat(file.c_str(), &status) == 0 && S_ISREG(status.st_mode))
-      visit(HostId(host), folder, read_file(file));
+    if (S_ISREG(mode_of_entry(file))) visit(HostId(host), folder, read_file(file));
   };
   side_by_side(hosts, read, std::min(busy_threads(), hosts / kHostsPerShare));
 }

@@ -93,6 +93,23 @@ std::vector<ListedRun> table_of_sweep(const Path& folder) {
   return runs;
 }
 
+std::map<std::string, std::map<std::string, std::string>> figures_of_sweep(const Path& folder) {
+  const std::vector<Row> rows = rows_in(read_file(folder / kSweepTable));
+  const Row& header = rows[0];
+  const size_t digest = std::ranges::find(header, "digest") - header.begin();
+  const size_t kind =
+      std::find(header.begin() + std::min(digest, header.size()), header.end(), "class") - header.begin();
+  std::map<std::string, std::map<std::string, std::string>> figures;
+  for (const Row& row : std::span(rows).subspan(1)) {
+    const std::string group = kind + 1 < row.size() ? fmt::format(" ({} {})", row[kind], row[kind + 1]) : "";
+    for (size_t column = digest + 1; column < std::min(row.size(), header.size()); ++column) {
+      if (!row[column].empty() && header[column] != "wall_s" && header[column] != "cpu_s")
+        figures[row[0]][header[column] + (column > kind ? group : "")] = row[column];
+    }
+  }
+  return figures;
+}
+
 std::string text_of_all_tables(const Path& folder) {
   const Path table = kSweepTable;
   std::string text = read_file(folder / table);

@@ -1,6 +1,7 @@
 // A sweep's folder, as the commands that look at one see it.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -29,6 +30,9 @@ struct ListedRun {
 
 // In the table's order. Those that have not begun have no folder.
 std::vector<ListedRun> table_of_sweep(const Path& folder);
+
+// Each run's cells that are not empty and do not depend on the machine, by column, class and size.
+std::map<std::string, std::map<std::string, std::string>> figures_of_sweep(const Path& folder);
 
 // Only their names.
 std::vector<std::string> runs_of_sweep(const Path& folder);

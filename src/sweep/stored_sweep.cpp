@@ -32,6 +32,7 @@ Combinations StoredSweep::combinations(const std::vector<std::string>& overrides
 
 bool StoredSweep::compare_with(const Path& output) const {
   const std::vector<ListedRun> again = table_of_sweep(output);
+  auto old_figures = figures_of_sweep(folder_), new_figures = figures_of_sweep(output);
   size_t same = 0, different = 0;
   for (size_t index = 0; index < runs_.size(); ++index) {
     const ListedRun &then = runs_[index], &now = again.at(index);
@@ -39,6 +40,15 @@ bool StoredSweep::compare_with(const Path& output) const {
     ++(then.digest == now.digest ? same : different);
     if (then.digest != now.digest)
       fmt::print("{} differs: its digest was {}, and is now {}\n", now.name, then.digest, now.digest);
+    // A digest leaves out what a model derives, such as the ideal times.
+    for (const auto& [name, value] : old_figures[then.name]) {
+      const auto today = new_figures[now.name].find(name);
+      if (then.digest != now.digest || today == new_figures[now.name].end() || today->second == value)
+        continue;
+      fmt::print("{} differs: its {} was {}, and is now {}\n", now.name, name, value, today->second);
+      ++different;
+      break;
+    }
   }
   fmt::print("{} of {} runs have the digests that they had.\n", same, runs_.size());
   return different == 0;

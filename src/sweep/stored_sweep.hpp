@@ -21,7 +21,7 @@ class StoredSweep {
   // Throws InputError if one of `overrides` touches a varied key.
   Combinations combinations(const std::vector<std::string>& overrides = {}) const;
 
-  // Prints how the digests of the new sweep in `output` compare. False if any differs.
+  // Prints how the digests and figures of the new sweep in `output` compare. False if any differs.
   bool compare_with(const Path& output) const;
 
  private:

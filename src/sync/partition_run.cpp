@@ -43,7 +43,7 @@ void PartitionRun::start_engine(const SavedPartition& saved, VirtualTime start) 
                                      std::move(options));
   restore(saved);
   if (start == kTimeZero) engine_->start_switches();
-  windows_ = std::make_unique<WindowLoop>(plan_, carrier_, *driver_, *engine_, *hosts_, times_, start);
+  windows_ = std::make_unique<WindowLoop>(plan_, carrier_, *driver_, *engine_, *hosts_, times_, start, cut_);
   costs_ = std::make_unique<CostMeter>(plan_, carrier_, *engine_, *hosts_);
   links_->exchange.take_awaited_s();  // they were no epoch's
 }
@@ -59,7 +59,7 @@ void PartitionRun::close_epoch(EpochResult& result) {
     times_.next_ns = to_ns(engine_->next());
     times_.clock_ns = to_ns(end);
     engine_->close_epoch(result.segment);
-    if ((result.ending == Ending::kStop && signals_at_stop_) || result.ending == Ending::kFlowsReported) {
+    if ((result.ending == Ending::kStop && cut_ == kNever) || result.ending == Ending::kFlowsReported) {
       hosts_->finish(end);
       result.failure = hosts_->failure();
       if (result.failure) result.segment.measurements[Segment::kFailedAtEnd] = "yes";

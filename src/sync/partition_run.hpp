@@ -66,8 +66,8 @@ class PartitionRun {
   // epoch, unless the run ends or some host cannot be saved. Its time is then in the costs.
   EpochResult run_epoch(const EpochOrder& order, PageStore* pages = nullptr, const Shift* shift = nullptr);
 
-  // Programs will get no SIGTERM at `stop`.
-  void end_without_signal() { signals_at_stop_ = false; }
+  // Before it begins. The run then ends there at the latest, and programs get no SIGTERM.
+  void cut_at(VirtualTime time) { cut_ = time; }
 
   supervisor::HostPool& hosts() { return *hosts_; }
 
@@ -122,7 +122,7 @@ class PartitionRun {
   UnchangedHosts unchanged_hosts_;
   std::optional<const Traffic*> has_left_;       // the team in the last epoch, and still has its hosts
   transport::WallClock::time_point idle_since_;  // while it sits out: when its last epoch ended
-  bool signals_at_stop_ = true;
+  VirtualTime cut_ = kNever;
 };
 
 }  // namespace slowlight

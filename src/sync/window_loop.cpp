@@ -7,9 +7,9 @@ namespace {
 
 constexpr WallDuration kWindowWall = pacing::Stride::kWindowWall;
 
-window::Synchronizer::Rules rules_of(const PartitionPlan& plan) {
+window::Synchronizer::Rules rules_of(const PartitionPlan& plan, VirtualTime cut) {
   const Experiment& experiment = plan.experiment;
-  return {experiment.stop,
+  return {std::min(experiment.stop, cut),
           plan.skew_bound,
           placement::settle_time(plan.topology),
           experiment.traffic.has_value(),
@@ -21,7 +21,7 @@ window::Synchronizer::Rules rules_of(const PartitionPlan& plan) {
 
 WindowLoop::WindowLoop(const PartitionPlan& plan, transport::Carrier& carrier, ExchangeDriver& driver,
                        Engine& engine, const supervisor::HostPool& hosts, PublishedTimes& times,
-                       VirtualTime start)
+                       VirtualTime start, VirtualTime cut)
     : plan_(plan),
       carrier_(carrier),
       driver_(driver),
@@ -31,7 +31,7 @@ WindowLoop::WindowLoop(const PartitionPlan& plan, transport::Carrier& carrier, E
       stride_(plan.skew_bound),
       slicer_(plan.placement.stride),
       gait_(plan.self == 0 && plan.layout.cut() == Cut::kPlanes && plan.layout.whole_tors()),
-      synchronizer_(rules_of(plan), start, first_total()),
+      synchronizer_(rules_of(plan, cut), start, first_total()),
       forms_(plan.changes_form() ? std::make_unique<FormKeeper>(plan, driver, engine) : nullptr) {}
 
 window::Share WindowLoop::hosts_share(VirtualTime earliest) const {

@@ -17,7 +17,7 @@ class WindowLoop {
  public:
   // All partitions at once, and it returns on all at about the same time. The references outlive it.
   WindowLoop(const PartitionPlan& plan, transport::Carrier& carrier, ExchangeDriver& driver, Engine& engine,
-             const supervisor::HostPool& hosts, PublishedTimes& times, VirtualTime start);
+             const supervisor::HostPool& hosts, PublishedTimes& times, VirtualTime start, VirtualTime cut);
 
   // All partitions at once: runs an epoch's windows. The synchronizer then tells how and when it ended.
   void run_epoch(const pacing::Pacer& pacer, EpochResult& result);

@@ -88,5 +88,20 @@ TEST_F(HostFoldersTest, paths_cannot_leave_the_folder) {
   EXPECT_TRUE(is_empty(root_.path()));
 }
 
+TEST_F(HostFoldersTest, a_file_that_cannot_be_looked_up_is_not_taken_for_missing) {
+  const Experiment experiment = parse_experiment(
+      "{topology: {fat_tree: {racks_per_pod: 1, hosts_per_rack: 2}}, programs: [{run: [/bin/true]}]}",
+      root_ / "experiment.yaml");
+  DerivedFiles files{root_.path()};
+  const OutputContext context{files, experiment, Topology(experiment.topology)};
+  const auto visit_all = [&] {
+    for_each_host_file(context, "rows", [](HostId, const Path&, const Bytes&) {});
+  };
+  EXPECT_NO_THROW(visit_all());
+  fs::create_directory(root_ / "hosts");
+  fs::create_symlink("h1", root_ / "hosts/h1");
+  EXPECT_THROW(visit_all(), Error);
+}
+
 }  // namespace
 }  // namespace slowlight

@@ -22,7 +22,7 @@ struct InputsForWorkers {
   RunInputs inputs;
   std::optional<WithheldList> list;
 
-  void serialize(auto& archive) { archive(inputs, inputs.is_cut, list); }
+  void serialize(auto& archive) { archive(inputs, inputs.cut, list); }
 };
 
 struct FlowQuestion {

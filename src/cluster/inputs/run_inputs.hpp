@@ -11,10 +11,10 @@ namespace slowlight {
 struct RunInputs {
   Experiment experiment;
   FilePolicy policy;
-  std::string description;  // experiment.yaml, with the hashes that the programs had
-  uint32_t model = kModel;  // under which it was started
-  bool is_private = false;  // some users could not read the experiment's file
-  bool is_cut = false;      // `stop` ends only a recording, so programs get no SIGTERM. Not stored.
+  std::string description;   // experiment.yaml, with the hashes that the programs had
+  uint32_t model = kModel;   // under which it was started
+  bool is_private = false;   // some users could not read the experiment's file
+  VirtualTime cut = kNever;  // where a recording ends, of which programs know nothing. Not stored.
 
   void serialize(auto& archive) { archive(experiment, policy, description, model, is_private); }
 };

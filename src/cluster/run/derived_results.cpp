@@ -2,9 +2,9 @@
 
 #include <sys/eventfd.h>
 
-#include "base/short_path.hpp"
 #include "base/side_by_side.hpp"
 #include "cluster/net/event_loop.hpp"
+#include "cluster/run/copy_tree.hpp"
 #include "cluster/run/old_results.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/stored.hpp"
@@ -21,23 +21,6 @@ constexpr size_t kReserveShareBytes = 64 << 10;
 constexpr size_t kReserveShareDescriptors = 2;  // likewise, for a process that has run out of them
 
 constexpr int kMendingsMax = 3;
-
-void copy_tree(const Path& from, const Path& to) {
-  RoomWait::make_folders(to);
-  walk_tree(from, [&](const Path& path, fs::file_type type) {
-    const Path copy = to / path.lexically_relative(from);
-    if (type == fs::file_type::directory) {
-      RoomWait::make_folders(copy);
-      std::error_code no_modes;
-      return fs::permissions(ShortPath(copy).path(), fs::status(ShortPath(path).path()).permissions(),
-                             no_modes);
-    }
-    RoomWait::change(copy, [&](std::error_code& error) {
-      fs::remove(ShortPath(copy).path(), error);  // what the last try has left
-      fs::copy(ShortPath(path).path(), ShortPath(copy).path(), fs::copy_options::copy_symlinks, error);
-    });
-  });
-}
 
 }  // namespace
 
@@ -131,10 +114,11 @@ Identity DerivedResults::identity() const {
 
 void DerivedResults::publish_summary(RunState state) {
   folder_.check_in_place();
-  if (std::exchange(identity_is_stale_, false)) {
+  if (identity_is_stale_) {
     const Identity& identity = last_identity_.emplace(this->identity());
     replace_file_durably(path_ / kIdentityFile, identity.json());
     identity_ = identity.hash();
+    identity_is_stale_ = false;
   }
   state.recoveries = std::max(state.recoveries, recoveries_);
   state.identity = identity_;
@@ -388,9 +372,11 @@ std::string DerivedResults::conclude(RunState state, const std::function<void()>
     spare_descriptors_.clear();
     folder_.check_in_place();
     ledger().remove(kReserveFile);
-    if (failure) withdraw_results();
-    restate_summary(path_, RunState::Status::kAborted,
-                    state.status == RunState::Status::kAborted ? state.reason : error.what());
+    if (std::exchange(state.status, RunState::Status::kAborted) != RunState::Status::kAborted)
+      state.reason = error.what();
+    // The summary that is there may be of an earlier epoch than the tables.
+    failure ? withdraw_results() : publish_summary(state);
+    restate_summary(path_, state.status, state.reason);
     throw;
   }
   if (failure) std::rethrow_exception(failure);

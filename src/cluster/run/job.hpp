@@ -16,9 +16,9 @@ struct Job {
   std::function<LoadedExperiment()> load;
   bool resumes = false;            // the run that `output` holds, or held
   std::optional<RunId> named_run;  // if the user has said which that is
-  Path repeats;          // the run of which `output` is a copy that must be run again, even if it is complete
-  bool is_cut = false;   // as in RunInputs
-  uint32_t workers = 0;  // zero: as many as the options ask for
+  Path repeats;  // the run of which `output` is a copy that must be run again, even if it is complete
+  VirtualTime cut = kNever;                // as in RunInputs
+  uint32_t workers = 0;                    // zero: as many as the options ask for
   bool chooses_workers = false;            // it starts on that many, and then uses as many as is fastest
   bool quiet = false;                      // no progress line and no closing table
   WallDuration launched{};                 // by wall_now(); zero: when the run begins

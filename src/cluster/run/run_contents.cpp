@@ -104,7 +104,7 @@ void RunContents::open(History& history, std::span<ReadableDisk* const> workers,
                        const Job& job) {
   run_ = history.run.id;
   inputs_ = decode_inputs(history.run.inputs);
-  inputs_.is_cut = job.is_cut;
+  inputs_.cut = job.cut;
   model_ = model_of(inputs_, history);
   const auto summary = nlohmann::json::parse(std::ifstream(path_ / "summary.json"), nullptr, false);
   if (summary.is_object()) {

@@ -93,15 +93,18 @@ void LedgerSender::add_missing() {
   epochs_ = history ? history->epochs : Epochs();
   std::vector<std::string> files = copied_files(ledger_);
   const std::set<std::string> listed(files.begin(), files.end());
+  // Theirs is the same, or may be the only sound one.
+  const auto is_as_good = [&](const std::string& name, uint64_t sum) {
+    const auto own = is_chain_record(name) ? sound_copy(name) : ledger_.read_or_none(name);
+    return own ? checksum(*own) == sum : listed.contains(name);
+  };
   for (const auto& [name, sum] : theirs_) {
-    if (sum == note::Holds::kProven) {
+    if (sum == note::Holds::kProven || is_as_good(name, sum)) {
       given_.insert(name);
-    } else if (!is_chain_record(name)) {
-      (checksum(ledger_.read_or_none(name)) == sum ? given_ : differing_).insert(name);
-    } else if (const auto own = sound_copy(name); own ? checksum(*own) == sum : listed.contains(name)) {
-      given_.insert(name);  // Theirs is the same, or may be the only sound one.
-    } else {
+    } else if (is_chain_record(name)) {
       set_aside_.push_back(name);
+    } else {
+      differing_.insert(name);
     }
   }
   theirs_.clear();

@@ -35,7 +35,7 @@ class PartitionInputs {
   void clear();
 
   const Experiment& experiment() const { return inputs_.experiment; }
-  bool is_cut() const { return inputs_.is_cut; }
+  VirtualTime cut() const { return inputs_.cut; }
   const Traffic* traffic() const { return flows_.traffic.get(); }
 
  private:

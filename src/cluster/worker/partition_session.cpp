@@ -105,7 +105,7 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
     run_->rely_on_warm_cores();
   }
   run_->keep_shape(briefing_.shape, briefing_.parks_bodies);
-  if (surroundings_.inputs.is_cut()) run_->end_without_signal();
+  run_->cut_at(surroundings_.inputs.cut());
   if (traffic) traffic_files_.emplace(experiment, run_->plan().topology, *traffic);
   const auto saved = checkpoint ? decode_partition(run_->plan(), checkpoint->chunks(), checkpoint->pages())
                                 : SavedPartition{};

@@ -3,7 +3,7 @@ import json
 import shutil
 import subprocess
 
-from harness import GUESTS, Output, program, slowlight, wait_until
+from harness import GUESTS, Output, experiment, program, slowlight, wait_until
 from projects import OFTEN, ONE, interrupt, project, run
 
 FLOW = "src,dst,bytes,start_ns\n0,1,{},100000\n"
@@ -54,3 +54,24 @@ def test_a_stopped_runs_identity_has_what_was_read_by_its_end(lab):
         read = json.loads((output.path / "identity.json").read_text())["read"]
         opened = sum(question.startswith("content /experiment/in/") for question in read)
         assert opened - len(output.text(0).split()) in (0, 1)  # the end may fall between the two
+
+
+def test_replay_replaces_the_namesake_that_lies_in_a_like_folder(lab):
+    programs = [program(0, "sh", "client/main.sh"), program(1, "sh", "server/main.sh")]
+    file = project(lab.path, "", programs=programs,
+                   files={"exp/client/main.sh": "echo client", "exp/server/main.sh": "echo server",
+                          "new/server/main.sh": "echo new", "new/main.sh": "echo new"})
+    replay = "replay", run(file, lab.path / "out").path, "--host", 1, *ONE, "--program"
+    assert slowlight(*replay, lab.path / "new/server/main.sh").stdout == "new\n"
+    assert "used both" in slowlight(*replay, lab.path / "new/main.sh", status=2).stderr
+
+
+def test_a_recording_that_is_cut_tells_its_programs_what_the_run_did(lab):
+    """Some hints follow `stop`."""
+    script = "env | sort; cat $SLOWLIGHT_DETOURS </dev/null"
+    output = lab.run(experiment(program("all", "sh", "-c", f"{script}; sleep 1", "{flows}"), stop="5ms",
+                                traffic={"sizes": "1kB", "load": 0.001, "duration": "4ms"},
+                                measure={"goodput": "all", "to": "3333us"}))
+    slowlight("replay", output.path, "--host", 0, "--until", "2ms", *ONE)
+    recording, = output.path.glob("replay/recording-*")
+    assert Output(recording).text(1) == output.text(1) != ""

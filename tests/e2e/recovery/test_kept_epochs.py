@@ -83,14 +83,24 @@ def test_a_joined_file_that_cannot_be_read_is_done_without(lab):
         assert subprocess.run([*failing, command, output.path], timeout=PATIENCE_S).returncode == expected
 
 
-@pytest.mark.parametrize("epochs", [2, 8])
-def test_a_backup_that_held_a_longer_run_is_the_run_that_was_copied_last(lab, joins, epochs):
-    backup = long_run(lab, lab.path / "backup", epochs=60)
-    later = long_run(lab, lab.path / "later", epochs=epochs, seed=2)
+def copy_over(backup, later):
     shutil.copytree(later.path, backup.path, dirs_exist_ok=True, ignore=shutil.ignore_patterns(".state"))
-    assert status(backup)["committed_ns"] == later.virtual_ns
+
+
+@pytest.mark.parametrize("has_joins", [False, True])
+def test_a_backup_that_held_a_longer_run_is_the_run_that_was_copied_last(lab, request, has_joins):
+    if has_joins:
+        request.getfixturevalue("joins")
+    backup = long_run(lab, lab.path / "backup", epochs=20) if has_joins else unpack(lab, "model_14")("long")
+    copy_over(backup, long_run(lab, lab.path / "later", epochs=8, seed=2))
     slowlight("verify", backup.path)
     slowlight("run", backup.path / "experiment.yaml", "--set", "stop=1ms", "-o", lab.path / "again")
+
+
+def test_status_of_a_backup_that_held_a_run_of_shorter_epochs(lab):
+    backup = long_run(lab, lab.path / "backup", epochs=100)
+    copy_over(backup, lab.run(endless(stop="300ms", seed=2, dilation="auto")))
+    assert status(backup)["committed_ns"] == 300_000_000
 
 
 def restored_backup(lab):

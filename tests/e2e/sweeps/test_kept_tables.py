@@ -1,4 +1,5 @@
 """A sweep keeps its tables until it has better ones, and says what is amiss with its runs."""
+import csv
 import os
 import signal
 import subprocess
@@ -70,12 +71,36 @@ def test_verify_names_a_table_that_a_resume_has_left_behind(lab):
 
 
 def test_one_whose_folder_was_replaced_writes_nothing_there(lab):
-    old = lab.spawn(*command(lab, experiment(program(0, "sleep", 3000), stop="3000s", dilation=1), "1..3"))
-    wait_until(lambda: list(lab.path.glob("out/*/committed/run")))
+    endless = experiment(program(0, "sleep", 3000), stop="3000s", dilation=1)
+    old = lab.spawn(*command(lab, endless, "3..5"), "--state", lab.path / "state")
+    wait_until(lambda: list(lab.path.glob("out/*/committed/000000.manifest")))
     old.send_signal(signal.SIGSTOP)
     (lab.path / "out").rename(lab.path / "first")
     slowlight(*command(lab))
     before = contents(lab.path / "out")
     old.send_signal(signal.SIGCONT)
     assert old.wait(PATIENCE_S) != 0
-    assert contents(lab.path / "out") == before and not (lab.path / "out/seed=3").exists()
+    # The run that was under way may have been stopped amid an epoch's rows.
+    after = {name: text for name, text in contents(lab.path / "out").items() if name.parts[0] != "seed=3"}
+    assert after == before and not list(lab.path.glob("out/seed=[45]"))
+
+
+def test_one_that_runs_again_names_a_figure_that_has_changed_under_the_same_digest(lab):
+    slowlight(*command(lab))
+    table = lab.path / "out/sweep.csv"
+    with open(table) as file:
+        rows = list(csv.DictReader(file))
+    rows[-1]["slowdown_p50"] = "0.5"
+    with open(table, "w") as file:
+        writer = csv.DictWriter(file, list(rows[0]), lineterminator="\n")
+        writer.writeheader()
+        writer.writerows(rows)
+    again = slowlight("sweep", table.parent, "-o", lab.path / "again", "--local", 1, "--threads", 1, status=1)
+    assert "seed=2 differs: its slowdown_p50" in again.stdout and "seed=1 differs" not in again.stdout
+
+
+def test_a_run_without_its_drop_log_leaves_the_report_of_the_others(lab):
+    slowlight(*command(lab, seeds="1..3"))
+    (lab.path / "out/seed=2/drops.csv.zst").unlink()
+    subprocess.run([SLOWLIGHT, "report", lab.path / "out", "-o", lab.path / "page.html"], timeout=PATIENCE_S)
+    assert (lab.path / "page.html").exists()
