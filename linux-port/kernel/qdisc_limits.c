@@ -50,7 +50,8 @@ static void raise_limits(struct net_device *device, struct netdev_queue *queue, 
 	if (qdisc->ops->change_tx_queue_len)
 		BUG_ON(qdisc->ops->change_tx_queue_len(
 			qdisc, min_t(u32, DEFAULT_TX_QUEUE_LEN * scale, KMALLOC_MAX_SIZE / sizeof(void *))));
-	if (qdisc->ops == &pfifo_qdisc_ops || qdisc->ops == &bfifo_qdisc_ops || qdisc->ops == &pfifo_head_drop_qdisc_ops)
+	if (qdisc->ops == &pfifo_qdisc_ops || qdisc->ops == &bfifo_qdisc_ops ||
+	    qdisc->ops == &pfifo_head_drop_qdisc_ops)
 		BUG_ON(set_fifo_limit(qdisc, min_t(u64, (u64)qdisc->limit * scale, SZ_1G)));
 	for (int i = 0; i < ARRAY_SIZE(limits); i++)
 		if (!strcmp(qdisc->ops->id, limits[i].qdisc))

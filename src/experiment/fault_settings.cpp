@@ -176,11 +176,4 @@ Rate slowest_rate(const std::vector<Fault>& faults, const Topology& topology, Li
   return rate;
 }
 
-uint64_t late_pause_bytes(const std::vector<Fault>& faults, const Topology& topology, LinkId input) {
-  const Link& link = topology.link(input);
-  const Rate back = slowest_rate(faults, topology, link.reverse);
-  const uint64_t ahead = wire_bytes(topology.mtu()) + wire_bytes(0);
-  return static_cast<uint64_t>(__uint128_t{ahead} * link.rate.bits_per_second / back.bits_per_second) - ahead;
-}
-
 }  // namespace slowlight

@@ -57,7 +57,4 @@ uint32_t most_switches_ever(const std::vector<Fault>& faults, const Topology& to
 Rate slowest_rate(const std::vector<Fault>& faults, const Topology& topology, LinkId link,
                   Period during = {});
 
-// How much more can arrive on `input` because a fault slows its pause frame, and the packet ahead of that.
-uint64_t late_pause_bytes(const std::vector<Fault>& faults, const Topology& topology, LinkId input);
-
 }  // namespace slowlight

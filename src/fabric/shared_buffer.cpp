@@ -13,11 +13,11 @@ SharedBuffer::SharedBuffer(const SwitchSettings& settings, const std::vector<Fau
   if (tier.pfc) {
     resume_offset_bytes_ = tier.pfc->resume_offset_bytes;
     lossless_ = tier.pfc->priorities;
-    free_headroom_bytes_ = static_cast<int64_t>(settings.headroom_total(topology, node));
     for (const LinkId port : topology.links_of(node)) {
       const LinkId input = topology.link(port).reverse;
-      inputs_.emplace_back().headroom_bytes_max = std::min<uint64_t>(
-          settings.headroom(topology, input) + late_pause_bytes(faults, topology, input), INT32_MAX);
+      inputs_.emplace_back().headroom_bytes_max =
+          std::min<uint64_t>(settings.headroom(topology, input), INT32_MAX);
+      inputs_.back().pauses_late = slowest_rate(faults, topology, port) < topology.link(port).rate;
       inputs_.back().lossless = settings.lossless_on(topology, input);
       if (inputs_.back().lossless != lossless_) unpausable_bytes.resize(topology.links_of(node).size());
     }

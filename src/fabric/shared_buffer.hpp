@@ -61,14 +61,17 @@ class SharedBuffer {
     inputs_[input].accounts[priority].shared_bytes += bytes;
   }
 
-  // False only if the headroom overflows.
+  // False only if the headroom overflows. After a late pause that takes any free room, but no other's
+  // headroom.
   bool admit_lossless(uint32_t input, uint32_t priority, uint32_t bytes) {
     Account& account = inputs_[input].accounts[priority];
     if (has_room(account.shared_bytes, bytes)) [[likely]]
       return take_lossless(input, priority, bytes), true;
     has_refused = true;
-    if (account.headroom_bytes + bytes > inputs_[input].headroom_bytes_max || !take_headroom(bytes))
-      return false;
+    if (account.headroom_bytes + bytes > inputs_[input].headroom_bytes_max) {
+      if (!inputs_[input].pauses_late || bytes > free_bytes_) return false;
+      return take_lossless(input, priority, bytes), true;
+    }
     account.headroom_bytes += bytes;
     inputs_[input].to_pause |= 1U << priority;
     return true;
@@ -81,10 +84,7 @@ class SharedBuffer {
   void release_lossless(uint32_t input, uint32_t priority, uint32_t bytes) {
     Account& account = inputs_[input].accounts[priority];
     const uint32_t from_headroom = std::min(bytes, account.headroom_bytes);
-    if (from_headroom != 0) [[unlikely]] {
-      account.headroom_bytes -= from_headroom;
-      take_headroom(-int64_t{from_headroom});
-    }
+    account.headroom_bytes -= from_headroom;
     account.shared_bytes -= bytes - from_headroom;
     free_bytes_ += bytes - from_headroom;
     if (inputs_[input].to_pause >> priority & 1)
@@ -108,7 +108,7 @@ class SharedBuffer {
   }
 
   void serialize(auto& archive) {
-    archive(free_bytes_, free_headroom_bytes_, resume_threshold_min_);
+    archive(free_bytes_, resume_threshold_min_);
     for (InputState& input : inputs_) archive(input.accounts, input.to_pause);
     for (auto& queues : unpausable_bytes) archive(queues);
   }
@@ -132,19 +132,9 @@ class SharedBuffer {
     uint32_t headroom_bytes_max = 0;  // for each priority
     uint8_t lossless = 0;
     uint8_t to_pause = 0;
+    bool pauses_late = false;  // a fault slows its pause frames
     std::array<Account, kPriorities> accounts;
   };
-
-  // Or gives back. A pause frame on a slowed link comes late, and what then exceeds all headroom needs free
-  // room.
-  bool take_headroom(int64_t bytes) {
-    const int64_t borrowed =
-        std::min<int64_t>(free_headroom_bytes_, 0) - std::min<int64_t>(free_headroom_bytes_ - bytes, 0);
-    if (borrowed > static_cast<int64_t>(free_bytes_)) return false;
-    free_headroom_bytes_ -= bytes;
-    take(borrowed);
-    return true;
-  }
 
   uint64_t threshold() const { return rule_.threshold_with(free_bytes_); }
 
@@ -156,7 +146,6 @@ class SharedBuffer {
 
   BufferRule rule_;
   uint64_t free_bytes_;  // outside the headroom
-  int64_t free_headroom_bytes_ = 0;
   uint64_t resume_offset_bytes_ = 0;
   uint64_t resume_threshold_min_ = UINT64_MAX;  // no paused sender has a lower one
   uint32_t lossless_ = 0;

@@ -173,9 +173,14 @@ bool NaiveNetwork::admit(const NaivePacket& packet, LinkId link) {
       account.shared[priority] += size;
       return true;
     }
-    if (account.headroom[priority] + size > experiment_.switches.headroom(topology_, packet.input) +
-                                                late_pause_bytes(experiment_.faults, topology_, packet.input))
-      return false;
+    if (account.headroom[priority] + size > experiment_.switches.headroom(topology_, packet.input)) {
+      const LinkId back = topology_.link(packet.input).reverse;
+      if (slowest_rate(experiment_.faults, topology_, back) == topology_.link(back).rate ||
+          size > free_bytes(node))
+        return false;
+      account.shared[priority] += size;
+      return true;
+    }
     account.headroom[priority] += size;
     account.to_pause |= 1 << priority;
     return true;

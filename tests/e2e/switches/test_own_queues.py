@@ -106,11 +106,17 @@ def test_a_managed_buffer_marks_beyond_what_alpha_allows(lab):
     assert output.summary["counters"]["peak_queue_bytes_0"] > 900_000
 
 
-def test_late_pauses_fill_the_buffer_and_no_more(lab):
-    slow = [{"link": f"tor0>h{host}", "rate": "100Mbps"} for host in range(1, 5)]
-    counters = lab.run(experiment(
-        program("all", "rdma", "{index}", "{flows}"), host={"rdma": {}},
-        topology={"fat_tree": {"racks_per_pod": 1, "hosts_per_rack": 5}},
-        switch={"shared_buffer": {"size": "400kB", "alpha": 1}, "pfc": {"priorities": [0]}}, faults=slow,
-        traffic={"incast": {"senders": 4, "size": "2MB", "receiver": 0}}, stop="3ms")).summary["counters"]
-    assert 390_000 < counters["peak_queue_bytes_0"] <= 400_000 and counters["drops_queue_full"] > 0
+def test_late_pauses_fill_the_buffer_but_for_the_other_links_headroom(lab):
+    """h1 to h3 are paused late. h4 and h7 send to h5, over sound links."""
+    rows = [row for host in (1, 2, 3) for row in (f"0,6,{host},20000", f"0,{host},0,4000000")]
+    rows += [f"{us}000,{host},5,20000" for us in range(20, 400, 10) for host in (4, 7)]
+    (lab.inputs / "flows.csv").write_text("\n".join(["start_ns,src,dst,bytes", *rows]) + "\n")
+    output = lab.run(experiment(
+        program("all", "rdma", "{index}", "{flows}"), host={"rdma": {}}, traffic={"file": "flows.csv"},
+        topology={"fat_tree": {"racks_per_pod": 1, "hosts_per_rack": 8}}, stop="3ms",
+        switch={"shared_buffer": {"size": "1MB"}, "pfc": {"priorities": [0]}},
+        faults=[{"link": f"tor0>h{host}", "rate": "100Mbps"} for host in (1, 2, 3)]))
+    lossless = [row for row in output.table("drops.csv.zst") if int(row["tos"]) >> 5 == 0]
+    assert {row["src"] for row in lossless} == {"1", "2", "3"}
+    reserved = 5 * 62_798
+    assert 900_000 - reserved < output.summary["counters"]["peak_queue_bytes_0"] <= 1_000_000 - reserved
