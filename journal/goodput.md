@@ -73,7 +73,7 @@ So a host's figure is at least the size of the flows that lay within the period,
 
 | The host | Its figure | `carried_load` is null |
 |---|---|---|
-| [Reports its progress](../docs/own-transport.md#the-carried-load), as every bundled guest but `tcp`, `rdma` and `homa` does | What it reports | Never |
+| [Reports its progress](../docs/own-transport.md#the-carried-load), as every bundled guest but `rdma` and `homa` does | What it reports | Never |
 | Reports the whole run's bytes, as `homa` does | Its goodput, times the share that those had of it over the whole run | If that takes out over a tenth, and the period is not the whole run |
 | Gets TCP, SCTP or reliable RDMA, and every program is given `{flows}` | Its goodput, times the share that its flows had of that over the whole run | If over a tenth could be headers and answers |
 | Gets UDP or a module's protocol, or runs in an experiment with other programs | The same | If the finished flows leave over 1% in doubt |

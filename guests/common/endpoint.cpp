@@ -19,7 +19,7 @@ uint32_t payload_that_fits(const Settings& settings, uint32_t head_bytes) {
   const uint32_t headers = kIpAndUdpBytes + head_bytes;
   if (headers >= settings.mtu)
     die("the headers take %u bytes and leave no room for data; raise the MTU", headers);
-  return std::min(settings.payload_bytes, settings.mtu - headers);
+  return std::min(settings.usual_payload_bytes(), settings.mtu - headers);
 }
 
 Counter retransmissions, out_of_order;  // of all the host's NICs

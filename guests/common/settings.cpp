@@ -139,7 +139,9 @@ Settings::Settings(int argc, char** argv, std::initializer_list<Option> own_opti
       paths(read_paths(network_round_trip)) {
   if (const char* text = getenv("SLOWLIGHT_PRIORITY")) priority = number("SLOWLIGHT_PRIORITY", text, 0, 7);
   std::vector<Option> options = {
-      {"--payload", "bytes of a flow in each packet (4096, or what the MTU allows)", &payload_bytes},
+      {"--payload",
+       "bytes of a flow in each packet (what the MTU allows; 4096 under the default MTU, and for rdma)",
+       &payload_bytes},
       {"--port", "host 0's port; the others count up from it (10000)", &first_port}};
   options.insert(options.end(), own_options);
   if (argc < 3 || argc % 2 == 0) show_usage(options);

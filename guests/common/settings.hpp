@@ -75,6 +75,9 @@ struct Settings {
   // If so, it keeps serving until then, since a peer may be cut off for any time.
   bool is_ended_by_the_run() const { return load_to != 0; }
 
+  // The default MTU is made for 4,096 bytes. A larger one is filled, as the ideal times assume.
+  uint32_t usual_payload_bytes() const { return is_payload_given || mtu <= 4200 ? payload_bytes : mtu; }
+
   // Of a NIC's link, by its index.
   double ns_per_byte_of(uint32_t nic) const;
 

@@ -138,11 +138,10 @@ class SctpPlayer {
         associations_max_(associations_max),
         player_(settings),
         tunnel_(settings, own_address(settings, player_), settings.mtu - kBytesBelowSctp),
-        message_(std::min(settings.payload_bytes, chunk_bytes_max() - kDataChunkHeaderBytes)),
+        message_(std::min(settings.usual_payload_bytes(), chunk_bytes_max() - kDataChunkHeaderBytes)),
         received_(message_.size() + sizeof(sctp_notification)) {
     fill_payload(settings.index, message_.data(), message_.size());
     configure_stack();
-    report_at_the_end(settings, report_counters);
     tunnel_.wake_for(player_.starts_descriptor());
     listener_ = open_socket(sctp_address(nullptr, kSctpPort), settings.longest_round_trip());
     // The handshake's window ends slow start, and a handshake does not tell whether its flow is on a detour.
@@ -388,5 +387,6 @@ int main(int argc, char** argv) {
       {{"--associations", "the most that are open to one host at a time (64)", &associations_max}});
   if (settings.mtu < guest::kMtuMin)
     guest::die("the MTU is %u, but usrsctp needs %u", settings.mtu, guest::kMtuMin);
+  guest::report_at_the_end(settings, guest::report_counters);  // before usrsctp reads a clock
   guest::SctpPlayer(settings, associations_max).run();
 }

@@ -24,10 +24,12 @@ struct Train {
     if (bytes <= payload_max) return;
     further_full_bytes = (bytes / payload_max - 1) * wire_bytes(mtu);
     const uint32_t rest = bytes % payload_max;
-    further_bytes = further_full_bytes + (rest == 0 ? 0 : wire_bytes(rest + kUdpHeaderBytes));
+    short_ip_bytes = rest == 0 ? 0 : rest + kUdpHeaderBytes;
+    further_bytes = further_full_bytes + (rest == 0 ? 0 : wire_bytes(short_ip_bytes));
   }
 
   uint32_t first_ip_bytes;
+  uint32_t short_ip_bytes = 0;      // of a last one that is not full
   uint64_t further_bytes = 0;       // on the wire, after the first packet
   uint64_t further_full_bytes = 0;  // the same without a short last one
 };
@@ -52,6 +54,26 @@ Duration time_between_switches(const PathSurvey& survey, const Train& train, Rat
   const uint64_t cut_bytes = wire_bytes(train.first_ip_bytes) + train.further_full_bytes;
   return std::max(saturating_sum(first, transfer_time(host_rate, train.further_bytes)),
                   saturating_sum(first_but_slowest, transfer_time(*survey.spread_rate, cut_bytes)));
+}
+
+// The same on the only path, where a short last packet gains on the full ones after the slowest link. It is
+// held up last on some link, behind all of those, and then goes alone.
+Duration time_on_one_path(const PathCost& path, const Train& train, Rate first_rate, Rate last_rate) {
+  Duration full{}, alone{}, longest{};
+  Rate slowest{UINT64_MAX};
+  const auto cross = [&](Rate rate) {
+    slowest = std::min(slowest, rate);
+    full += rate.serialization(train.first_ip_bytes);
+    longest =
+        std::max(longest, saturating_sum(full, transfer_time(slowest, train.further_full_bytes)) - alone);
+    alone += rate.serialization(train.short_ip_bytes);
+  };
+  cross(first_rate);
+  std::ranges::for_each(path.backward.rbegin(), path.backward.rend(), cross);
+  cross(last_rate);
+  const Duration ends =
+      first_rate.serialization(train.first_ip_bytes) + last_rate.serialization(train.first_ip_bytes);
+  return saturating_sum(longest - ends, alone + path.latency);
 }
 
 // A flow cannot have a near path's latency together with a far one's rate. So this is another bound on the
@@ -135,11 +157,16 @@ Duration EmptyNetwork::one_way(NicId source, NicId destination, uint64_t bytes, 
   if (host_of(source) == host_of(destination)) return topology_.transfer_time_min(source, destination, bytes);
   const Duration in_hosts = least_host_delays(experiment_.host);
   const Train train(bytes, packet_bytes);
-  const Rate host_rate = std::min(topology_.uplink(source).rate, topology_.uplink(destination).rate);
+  const Rate first_rate = topology_.uplink(source).rate, last_rate = topology_.uplink(destination).rate;
+  const Rate host_rate = std::min(first_rate, last_rate);
   Duration between = Duration::max();
   for (const PathSurvey& survey : surveys(source, destination)) {
-    const Duration over_steps = rules_.mixes_paths ? 0ns : time_over_steps(survey, train, host_rate);
-    between = std::min(between, std::max(time_between_switches(survey, train, host_rate), over_steps));
+    Duration time = time_between_switches(survey, train, host_rate);
+    if (!rules_.is_rough) time = std::max(time, time_over_steps(survey, train, host_rate));
+    if (!rules_.is_rough && !survey.spread_rate && train.short_ip_bytes != 0 &&
+        std::min(survey.quickest.front().slowest, first_rate) < last_rate)
+      time = time_on_one_path(survey.quickest.front(), train, first_rate, last_rate);
+    between = std::min(between, time);
   }
   return saturating_sum(
       between, in_hosts + at_the_ends(experiment_, topology_, source, destination, train.first_ip_bytes));

@@ -3,7 +3,8 @@
 //
 // The bytes travel as UDP datagrams of the full MTU, back to back, over all paths of fewest hops together. On
 // one path the time is that of all of them on the slowest link, one packet on each other link, and every
-// latency and delay. With `completion: sender`, a minimal packet then comes back.
+// latency and delay. A short last packet catches up on quicker links. With `completion: sender`, a minimal
+// packet then comes back.
 #pragma once
 
 #include <unordered_map>
@@ -39,7 +40,7 @@ Duration time_between_switches(const PathSurvey& survey, uint64_t bytes, uint32_
 struct IdealRules {
   Spreads spreads;
   std::vector<std::vector<LinkId>> outages;  // each a set of links, whose detours count if they are quicker
-  bool mixes_paths = false;                  // all have the latency of the quickest
+  bool is_rough = false;  // all paths have the quickest's latency, and no short packet catches up
 };
 
 // Remembers what it has found of the paths, so each thread needs its own.

@@ -14,6 +14,7 @@ namespace slowlight {
 struct PathCost {
   Duration latency{};                            // of its links, and of the switches that they lead to
   std::vector<std::pair<Rate, uint32_t>> rates;  // each with how many of its links have it
+  std::vector<Rate> backward;                    // the links' rates, from the last to the first
   double seconds_per_bit = 0;                    // on all of them
   Rate slowest{UINT64_MAX};
 

@@ -22,14 +22,15 @@ constexpr size_t kRowsHeldMax = 1 << 17;
 
 FlowResults::FlowResults(const OutputContext& context)
     : FlowResults(context,
-                  std::make_unique<Loads>(context, load_period(context.experiment, context.topology)), {}) {}
+                  std::make_unique<Loads>(context, load_period(context.experiment, context.topology)), {}) {
+  link_bounds_.emplace(context);
+}
 
 FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigures> loads, IdealRules rules)
     : FlowResults(context, std::move(loads), std::make_unique<RecordedWaits>(context),
                   {context.experiment.traffic.value().may_wait()}) {
   ideal_times_ = std::make_unique<IdealTimes>(context.experiment, context.topology, std::move(rules));
   feed_.emplace(traffic_, ideal_times_.get());
-  link_bounds_.emplace(context);
 }
 
 FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigures> loads,

@@ -96,6 +96,12 @@ void HostOutput::add(FileOp::Kind kind, std::string_view path, uint64_t offset, 
 
 std::optional<std::string> HostOutput::read_completions(ByteView rows, VirtualTime now, VirtualTime end,
                                                         uint64_t delivered, Context& context) {
+  if (!rows.empty() && context.experiment.host.of(host_).clock != ClockRange{}) {
+    return fmt::format(
+        "h{} wrote to {}, whose times must be true, but it has a clock of its own. Give clock_offset and "
+        "clock_drift only to hosts that neither play nor report flows",
+        host_, kCompletionsFile);
+  }
   std::vector<FlowReport> reports;
   std::optional<std::string> reason =
       completions_.feed(*context.traffic, context.topology, rows, now, delivered, reports);

@@ -4,7 +4,7 @@ import random
 import pytest
 import yaml
 
-from harness import GUESTS, ROOT, TEST_GUESTS, experiment, program
+from harness import GUESTS, ROOT, TEST_GUESTS, experiment, fat_tree, program
 
 RATES_GBPS = [5, 10, 25, 40, 100, 400]
 ROUTINGS = ["ecmp", "spray", "flowlet", "adaptive"]
@@ -162,3 +162,22 @@ def test_a_transport_that_spreads_unannounced_has_the_ideal_of_all_paths(lab):
                  topology=topology, host={"rdma": {"transport": "./own.c"}},
                  switch={"port_buffer": "330kB", "trim": {}, "ecn": {"min": "66kB", "max": "264kB"}})
     assert [int(flow["ideal_ns"]) for flow in flows] == [pytest.approx(2e6 * 8 / 100, rel=0.1)] * 6
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_on_one_path_a_short_last_packet_meets_its_ideal(lab, seed):
+    chance = random.Random(seed)
+    nodes = [0, *(f"s{i}" for i in range(chance.randint(1, 4))), 1]
+    links = [{"between": list(pair), **random_medium(chance)} for pair in zip(nodes, nodes[1:])]
+    rows = [f"{i % 2},{1 - i % 2},{chance.randint(9000, 40_000)},{(1 + i) * 1_000_000}" for i in range(10)]
+    flows = play(lab, program("all", TEST_GUESTS / "lone_flow_static", "{index}", "{flows}"), rows,
+                 topology={"graph": {"hosts": 2, "switches": nodes[1:-1], "links": links}, "mtu": 9000},
+                 host={"call_cost": "1ns"})
+    assert all(0 <= int(flow["fct_ns"]) - int(flow["ideal_ns"]) < 30 for flow in flows), flows
+
+
+@pytest.mark.parametrize("guest, switch", [("transport", {}), ("ndp", {"trim": {}}), ("sctp", {})])
+def test_the_players_fill_jumbo_frames(lab, guest, switch):
+    flows = play(lab, program("all", guest, "{index}", "{flows}"), ["0,7,8000,5000000", "0,7,17000,6000000"],
+                 topology=fat_tree(2, 2, 2, rate="10Gbps", mtu=9000), switch=switch)
+    assert all(float(flow["slowdown"]) >= 1 for flow in flows)

@@ -193,10 +193,12 @@ def test_one_program_without_a_list_verifies(lab):
 def test_another_programs_data_is_not_carried_load(lab, start, measure):
     """It comes beside a flow that never arrives, or long after the period that cuts a flow."""
     traffic = {**listed(lab, "0,1,20000000,0", "0,1,1000,5000000"), "measure": measure}
-    programs = [program([0, 1] if measure else 1, "tcp", "{index}", "{flows}"), program(0, "true"),
+    silent = "env", "-u", "SLOWLIGHT_LOAD_TO_NS", GUESTS / "tcp", "{index}", "{flows}"
+    programs = [program([0, 1] if measure else 1, *silent), program(0, "true"),
                 program(1, "socat", "-u", "TCP-LISTEN:5000", "OPEN:/dev/null"),
                 program(2, "socat", "-u", "OPEN:/dev/zero,readbytes=10000000", "TCP:h1:5000", start=start)]
-    output = lab.run(experiment(*programs, topology=fat_tree(1, 1, 3), traffic=traffic, stop="6ms"))
+    output = lab.run(experiment(*programs, topology=fat_tree(1, 1, 3), traffic=traffic, stop="6ms",
+                                show=[str(GUESTS)]))
     slowlight("verify", output.path)
     assert loads(output)["carried_load"] is None
 

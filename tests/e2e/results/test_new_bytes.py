@@ -121,7 +121,7 @@ def test_a_report_after_the_window_counts_for_what_came_within_it(lab):
     assert [(row["start_ns"], row["bytes"]) for row in output.table("goodput.csv")] == [("1000000", "1000")]
 
 
-SILENT_TCP = ["env", "-u", "SLOWLIGHT_PLAYERS", GUESTS / "tcp", "{index}", "{flows}", "--port", 12000]
+SILENT_TCP = ["env", "-u", "SLOWLIGHT_LOAD_TO_NS", GUESTS / "tcp", "{index}", "{flows}", "--port", 12000]
 SILENT_UDP = ["env", "-u", "SLOWLIGHT_LOAD_TO_NS", GUESTS / "minimal", "{index}", "{flows}"]
 
 

@@ -115,7 +115,7 @@ def test_an_overload_carries_what_arrived_within_the_period(lab, player):
         own = sum(column(flows, "bytes")) / sum(column(goodput, "bytes"))
         assert 0.98 < own < 1 if player == "tcp" else own == 1
         expected += own * sum(column([row for row in goodput if int(row["start_ns"]) < 1_100_000], "bytes"))
-    assert carried == pytest.approx(expected / 25e6, rel=1e-6 if player == "tcp" else 0.01)  # it reports
+    assert carried == pytest.approx(expected / 25e6, rel=0.001 if player == "tcp" else 0.01)  # as read
 
 
 def test_a_transports_own_headers_are_not_carried_load(lab):
