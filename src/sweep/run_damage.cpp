@@ -8,10 +8,14 @@
 
 namespace slowlight {
 
-std::optional<std::string> damage_to(const ReportedRun& run) {
+std::optional<std::string> damage_to(const ReportedRun& run, bool was_resumed) {
   if (auto damage = damage_to_tables(run); damage || !exists(run.folder / kLedgerFolder)) return damage;
   for (const nlohmann::json& finding : run.figures.at("audit")) {
-    if (finding.at("verdict") == "BROKEN") return finding.at("detail").get<std::string>();
+    if (finding.at("verdict") != "BROKEN") continue;
+    const auto damage = finding.at("detail").get<std::string>();
+    if (!was_resumed && recorded_experiment(run.folder)) return damage;
+    std::fprintf(stderr, "%s keeps its figures, but cannot be mended: %s\n", run.folder.c_str(),
+                 damage.c_str());
   }
   return std::nullopt;
 }

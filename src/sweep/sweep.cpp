@@ -117,7 +117,8 @@ class Sweep {
       if (const auto complete = reported_.find(index); complete != reported_.end()) {
         try {
           add(complete->second.get());
-          if (const auto damage = damage_to(runs.back())) mark_damaged(index, *damage);
+          if (const auto damage = damage_to(runs.back(), std::ranges::binary_search(pending_, index)))
+            mark_damaged(index, *damage);
         } catch (const std::exception& error) {
           if (is_sound(folder)) {
             unread_ = fmt::format("{} cannot be read here: {}", folder.string(), error.what());
@@ -345,7 +346,8 @@ class Sweep {
     const bool complete = outcome.status == Outcome::Status::kComplete;
     failures_ += !complete;
     const bool never_began = summary.empty() && outcome.status == Outcome::Status::kInterrupted;
-    if (!complete && !never_began) summary.update({{"status", "aborted"}, {"reason", outcome.reason}});
+    const bool stands = summary.value("status", "") == "complete";  // also if only a mending has failed
+    if (!stands && !never_began) summary.update({{"status", "aborted"}, {"reason", outcome.reason}});
     table().set(index, table_rows(run, summary, output_ / run.name));
     if (never_began) return;
     if (note(index, run, summary).is_complete) read_for_report(index);

@@ -206,6 +206,22 @@ TEST(FailingCalls, a_refused_attempt_joins_nothing_and_leaves_nothing) {
   EXPECT_THAT(LocalDisk(ledger.path()).list(""), testing::UnorderedElementsAreArray(before));
 }
 
+TEST(FailingCalls, a_rebuild_and_a_new_standby_need_no_file_for_every_epoch) {
+  SimulatedEpochDisk lost, worker, rebuilt, standby;
+  commit(lost, worker, {kRun}, 0, 90, 1);
+  for (SimulatedEpochDisk* disk : {&rebuilt, &standby}) {
+    disk->on_append = [disk] {
+      const auto is_single = [](const std::string& name) { return name.ends_with(".segments"); };
+      EXPECT_LT(std::ranges::count_if(disk->SimulatedDisk::list(""), is_single), 9);
+    };
+  }
+  import_history(std::array{Holder{"w", &worker}}, rebuilt, History{kRun}, true, false);
+  LedgerReceiver receiver(standby);
+  LedgerSender sender(rebuilt, receiver.begin());
+  for (sender.add_missing(); sender.has_more();) receiver.store(sender.take_batch());
+  EXPECT_EQ(load_history(standby).value().epochs.size(), 90);
+}
+
 TEST(FailingCalls, a_standby_keeps_all_that_it_had_when_it_follows_another_branch) {
   const auto [first, count] = seeds(1);
   for (uint64_t seed = first; seed < first + count; ++seed) {
@@ -263,8 +279,7 @@ TEST(FailingCalls, a_worker_keeps_its_own_copies_when_it_is_given_a_leavers) {
     const std::set<std::string> before = sound(worker.path());
     const auto hold = [&](Folder& state) {
       for (const Manifest& each : whole.epochs) {
-        mend_file(state, name(each), leaver.read_or_none(name(each)));
-        state.join_before(name(each));
+        keep_segment(state, name(each), leaver.read_or_none(name(each)));
         keep_manifests(state, kFolder, std::array{ManifestCopy{each, kModel}});
       }
     };

@@ -123,20 +123,24 @@ TEST(JoinedFiles, mending_one_writes_no_other) {
 
 TEST(JoinedFiles, give_the_records_their_room) {
   struct Tight : SimulatedDisk {
-    bool is_short_of_room(uint64_t) override { return is_short; }
-    bool is_short = false;
+    Room room() override { return {free_bytes, 100'000}; }
+    uint64_t free_bytes = 1'000'000;
   };
   Joining<Tight> disk;
   disk.epochs_per_join = 10;
   Contents stored;
-  add_epochs(disk, 0, 15, stored);
-  EXPECT_EQ(disk.clone().list("").size(), 2 + 2 * 15);
-  disk.is_short = true;
-  add_epochs(disk, 15, 25, stored);
-  EXPECT_EQ(disk.clone().list("").size(), 2 + 2 * 15);
-  disk.is_short = false;
-  add_epochs(disk, 25, 45, stored);
-  EXPECT_EQ(disk.clone().list("").size(), 2 * 4 + 2 * 15);
+  const auto files_after = [&](EpochNumber end) {
+    add_epochs(disk, stored.size() / 2, end, stored);
+    return disk.clone().list("").size() / 2;
+  };
+  EXPECT_EQ(files_after(15), 1 + 15);
+  disk.free_bytes = 10'000;
+  EXPECT_EQ(files_after(16), 1 + 6);
+  EXPECT_EQ(files_after(25), 2 + 5);
+  disk.free_bytes = 300;
+  EXPECT_EQ(files_after(35), 2 + 15);
+  disk.free_bytes = 1'000'000;
+  EXPECT_EQ(files_after(55), 5 + 15);
   EXPECT_EQ(contents_of(disk), stored);
 }
 

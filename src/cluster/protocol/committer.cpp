@@ -196,10 +196,12 @@ void Committer::compare(const std::shared_ptr<Epoch>& epoch) {
       reruns_.try_emplace(first_, epoch->seams.end).first->second != epoch->seams.end)
     *difference = kOtherTotals;
   auto work = [this, epoch, difference, proves_all, is_unproven, incarnation = incarnation_,
-               manifest = history_.epochs[first_], damaged = history_.damaged_records] {
+               manifest = history_.epochs[first_], damaged = history_.damaged_records,
+               may_be_refused = history_.is_of_another_model] {
     if (*difference || (*difference = difference_from(manifest, is_unproven, *epoch))) return;
     if (is_unproven)
       replacements_.add(ledger_, manifest, incarnation, epoch->report->timing, epoch->seams, epoch->segments);
+    if (is_unproven && !may_be_refused) ledger_.join_before(segments_file(manifest));
     if (proves_all)
       epoch->replacements = replacements_.commit(ledger_, incarnation, uncommitted_pins(), damaged);
   };

@@ -348,7 +348,7 @@ void Worker::on(message::Hold& hold) {
     session_->keep_files(hold.pins);
     if (!hold.record.empty()) keep_record(state_, folder, hold.record);
     for (const auto& [id, partition, bytes] : hold.segments)
-      mend_file(state_, folder.segment(id.epoch, id.incarnation, partition), bytes);
+      keep_segment(state_, folder.segment(id.epoch, id.incarnation, partition), bytes);
     keep_manifests(state_, folder, hold.manifests);
   };
   in_background(JobQueue::kCopies, std::move(store), [this] { reply(message::Held{}); });

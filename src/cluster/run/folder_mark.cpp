@@ -18,7 +18,8 @@ bool is_of_history(const std::string& name) {
 
 // Replacements of number 0 replace nothing.
 bool is_commit(const std::string& name) {
-  return name.ends_with(".manifest") || (name.ends_with(".replaced") && name[0] != '0');
+  return name.ends_with(".manifest") || name.ends_with(".joined") ||
+         (name.ends_with(".replaced") && name[0] != '0');
 }
 
 }  // namespace

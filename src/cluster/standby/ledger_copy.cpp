@@ -203,10 +203,8 @@ void LedgerReceiver::store(const note::Files& files) {
     if (is_chain_record(name)) set_aside(name);  // of an epoch that the coordinator gave up
     if (!file_->finish()) file_->replace();      // a damaged one
     file_.reset();
-    if (const auto epoch = epoch_of_manifest(name)) {
-      note_manifests_up_to(*epoch);
-      join_old_epochs(ledger_, *epoch);
-    }
+    if (const auto epoch = epoch_of_manifest(name)) note_manifests_up_to(*epoch);
+    ledger_.join_before(name);
   }
 }
 

@@ -103,8 +103,12 @@ class Disk : public ReadableDisk {
   // `name` is of an epoch that today's model commits, so the earlier files of its kind may be joined.
   virtual void join_before(const std::string& /*name*/) {}
 
-  // Whether so many bytes more would leave too little to keep anything twice.
-  virtual bool is_short_of_room(uint64_t /*bytes*/) { return false; }
+  // What a disk that cannot tell has.
+  struct Room {
+    uint64_t free_bytes = UINT64_MAX;
+    uint64_t ample_bytes = 0;  // with less free, it keeps nothing twice
+  };
+  virtual Room room() { return {}; }
 };
 
 }  // namespace slowlight

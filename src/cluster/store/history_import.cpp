@@ -122,6 +122,11 @@ class HistoryImport {
     }
   }
 
+  // An earlier release may yet be given its folder back, and must be able to read it.
+  void join_before(const Attempt& attempt, const std::string& name) {
+    if (attempt.model >= kFirstModelThatJoins) ledger_.join_before(name);
+  }
+
   void fetch_segments() {
     for (const Attempt* attempt : best_) {
       if (!attempt || attempt->is_sound) continue;
@@ -135,6 +140,7 @@ class HistoryImport {
       ++taken_;
       if (load_segments(ledger_, manifest)) continue;
       store_segments(ledger_, manifest, *segments);
+      join_before(*attempt, segments_file(manifest));
     }
   }
 
@@ -160,7 +166,7 @@ class HistoryImport {
   // Each that can stands under its own name. The rest take the place of others, all at once.
   void store_manifests(bool is_lost) {
     const size_t fork = fork_of(best_);
-    std::vector<const Manifest*> plain;
+    std::vector<const Attempt*> plain;
     std::vector<Manifest> replacements;
     uint32_t model = UINT32_MAX;
     for (const Attempt* attempt : best_) {
@@ -173,19 +179,18 @@ class HistoryImport {
       if (manifest.stands_for != 0 || is_taken || fork < history_.epochs.size()) {
         replacements.push_back(manifest);
       } else {
-        plain.push_back(&manifest);
+        plain.push_back(attempt);
       }
     }
     if (plain.empty() && replacements.empty() && !is_lost) return;
     const uint32_t number = tree_.highest_incarnation() + 1;
     store_incarnation(ledger_, number);
     if (!replacements.empty()) store_replacements(ledger_, number, replacements, model);
-    for (const Manifest* manifest : plain) {
-      restore_manifest(ledger_, *manifest);
-      // An earlier release may yet be given its folder back, and must be able to read it.
-      if (model >= kFirstModelThatJoins) join_old_epochs(ledger_, manifest->epoch);
+    for (const Attempt* each : plain) {
+      restore_manifest(ledger_, each->manifest);
+      join_before(*each, manifest_file(each->manifest.epoch));
     }
-    for (const Manifest* manifest : plain) store_spare(ledger_, history_.run.id, *manifest);
+    for (const Attempt* each : plain) store_spare(ledger_, history_.run.id, each->manifest);
   }
 
   void report(bool is_lost) {

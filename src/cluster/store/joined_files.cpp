@@ -301,8 +301,9 @@ void JoinedFiles::join(const Member& next) {
         if (Bytes content = disk_.read_or_none(next.folder + *name); !content.empty())
           bytes += files.emplace_back(*name, std::move(content)).second.size();
       }
-      if (disk_.is_short_of_room(bytes)) throw Error("the records need the room");
+      if (disk_.room().free_bytes / 2 < bytes) throw Error("the records need the room");
       store(key.first, files, key.second);
+      if (is_short_of_room(0)) sweep(next.folder);
     }
   }
   look_at(next.folder);
@@ -338,6 +339,11 @@ void JoinedFiles::sweep(const std::string& folder) try {
 } catch (const Error&) {  // They only take room.
 }
 
+bool JoinedFiles::is_short_of_room(uint64_t bytes) {
+  const Disk::Room room = disk_.room();
+  return room.free_bytes < room.ample_bytes + bytes;
+}
+
 void JoinedFiles::make_room(uint64_t bytes) {
   std::vector<std::string> folders;
   {
@@ -346,7 +352,7 @@ void JoinedFiles::make_room(uint64_t bytes) {
       if (!joined.empty() && !swept_.contains(folder)) folders.push_back(folder);
     }
   }
-  if (folders.empty() || !disk_.is_short_of_room(bytes)) return;
+  if (folders.empty() || !is_short_of_room(bytes)) return;
   for (const std::string& folder : folders) sweep(folder);
 }
 

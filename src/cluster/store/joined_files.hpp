@@ -7,7 +7,8 @@
 // to write one file. A backup may mix in the joined files of another run, so whoever can tell is offered all.
 //
 // A file's own copy stays for another 500 epochs, so a backup that is being made finds one of the two. A disk
-// that is short of room gives those copies up at once, and joins nothing.
+// that is short of room gives those copies up at once, and puts off a join that would take half of what is
+// left.
 #pragma once
 
 #include <list>
@@ -99,6 +100,7 @@ class JoinedFiles {
   // Of the files in `folder` that are joined too, those that `is_meant`.
   void remove_doubles(const std::string& folder, const std::function<bool(const Member&)>& is_meant);
   void sweep(const std::string& folder);
+  bool is_short_of_room(uint64_t bytes);
 
   Disk& disk_;
   std::mutex mutex_;                                        // guards the rest

@@ -223,11 +223,6 @@ void restore_manifest(Disk& ledger, const Manifest& manifest) {
   mend_file(ledger, manifest_file(manifest.epoch), seal(encode(manifest)));
 }
 
-void join_old_epochs(Disk& ledger, EpochNumber epoch) {
-  ledger.join_before(segments_file({epoch}));
-  ledger.join_before(manifest_file(epoch));
-}
-
 void commit_epoch(Disk& ledger, const Manifest& manifest, std::span<const Bytes> segments) {
   store_segments(ledger, manifest, segments);
   if (!store_record(ledger, manifest_file(manifest.epoch), manifest)) {
@@ -240,7 +235,8 @@ void commit_epoch(Disk& ledger, const Manifest& manifest, std::span<const Bytes>
       throw Error("another coordinator has committed epoch {} to this folder", manifest.epoch);
     restore_manifest(ledger, manifest);
   }
-  join_old_epochs(ledger, manifest.epoch);
+  ledger.join_before(segments_file(manifest));
+  ledger.join_before(manifest_file(manifest.epoch));
 }
 
 void store_replacements(Disk& ledger, uint32_t number, std::span<const Manifest> manifests, uint32_t model) {

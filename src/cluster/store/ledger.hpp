@@ -41,9 +41,6 @@ void commit_epoch(Disk& ledger, const Manifest& manifest, std::span<const Bytes>
 // For one that was committed elsewhere. Whatever has its name gives way.
 void restore_manifest(Disk& ledger, const Manifest& manifest);
 
-// Once `epoch` is committed. It seldom has anything to do (joined_files.hpp).
-void join_old_epochs(Disk& ledger, EpochNumber epoch);
-
 // A second copy of each committed manifest, which alone names the files that its epoch read. Not durable.
 void store_spare(Disk& ledger, RunId run, const Manifest& manifest);
 std::vector<Manifest> load_spares(ReadableDisk& ledger, RunId run);

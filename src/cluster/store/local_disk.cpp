@@ -70,12 +70,12 @@ void LocalDisk::check_room(const std::string& name, uint64_t bytes) const {
     throw Error("less than {} MB would be left on the disk of {}", spared_bytes_ / 1'000'000, path_.string());
 }
 
-bool LocalDisk::is_short_of_room(uint64_t bytes) {
+Disk::Room LocalDisk::room() {
   const Call call(*this);
   struct statvfs status {};
-  if (fstatvfs(root_.get(), &status) < 0 || status.f_blocks == 0) return false;  // The write will tell.
-  const uint64_t ample = std::min(status.f_blocks * status.f_frsize / kAmpleShare, kAmpleBytes);
-  return status.f_bavail * status.f_frsize < ample + bytes;
+  if (fstatvfs(root_.get(), &status) < 0 || status.f_blocks == 0) return {};  // The write will tell.
+  return {status.f_bavail * status.f_frsize,
+          std::min(status.f_blocks * status.f_frsize / kAmpleShare, kAmpleBytes)};
 }
 
 Fd LocalDisk::open(const std::string& name, int flags) const {

@@ -30,7 +30,7 @@ class LocalDisk : public Disk {
   bool rename(const std::string& from, const std::string& to) override;
   void rename_over(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
-  bool is_short_of_room(uint64_t bytes) override;
+  Room room() override;
 
   // Takes the folder for as long as this object lives. False if another has it.
   enum class Holder : uint8_t { kOwner, kStandby };

@@ -25,6 +25,11 @@ void keep_manifests(Disk& state, const RunFolder& folder, std::span<const Manife
   }
 }
 
+void keep_segment(Disk& state, const std::string& name, ByteView segment) {
+  mend_file(state, name, segment);
+  state.join_before(name);
+}
+
 void keep_record(Disk& state, const RunFolder& folder, ByteView sealed) {
   if (!unseal(state.read_or_none(folder.record()))) mend_file(state, folder.record(), sealed);
 }

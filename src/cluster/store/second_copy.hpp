@@ -8,8 +8,9 @@
 
 namespace slowlight {
 
-// `copies` ascend. Like the next, it replaces a file that is damaged.
+// `copies` ascend. Like the next two, it replaces a file that is damaged.
 void keep_manifests(Disk& state, const RunFolder& folder, std::span<const ManifestCopy> copies);
+void keep_segment(Disk& state, const std::string& name, ByteView segment);
 void keep_record(Disk& state, const RunFolder& folder, ByteView sealed);
 
 // One file's. None if it is damaged.

@@ -57,6 +57,13 @@ def test_a_damaged_input_is_named_and_then_mended(lab):
     slowlight("verify", lab.path / "out")
 
 
+def test_a_run_whose_record_is_beyond_repair_keeps_its_figures(lab):
+    slowlight(*command(lab))
+    before = tables(lab)[:2]
+    flip(lab.path / "out/seed=1/committed/run")
+    assert "cannot be mended" in slowlight(*command(lab)).stderr and tables(lab)[:2] == before
+
+
 def test_a_missing_scratch_folder_makes_no_run_damaged(lab):
     slowlight(*command(lab), env={**os.environ, "TMPDIR": str(lab.path / "missing")})
     assert all(tables(lab))
