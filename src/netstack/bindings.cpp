@@ -72,13 +72,13 @@ bool Bindings::conflicts(const Binding& binding, Address local) const {
 
 bool Bindings::in_use(uint16_t port) const { return has_port(table_, port); }
 
-// A socket of IPv4 comes before one of both families. Among equals the latest to bind wins, unless they share
+// A socket of IPv4 comes before one of IPv6. Among equals the latest to bind wins, unless they share
 // the port: then each flow draws lots.
 [[gnu::noinline]] bool Bindings::outranks(const Binding& first, const Binding& second, Address remote) {
   const auto rank = [&](const Binding& binding) {
     const uint64_t lot = binding.reuse_port ? mix(remote.ip, remote.port, binding.serial) : binding.serial;
-    return std::tuple(binding.remote.ip != 0, binding.local.ip != 0, binding.interface != 0, !binding.ipv6,
-                      lot);
+    return std::tuple(binding.remote.ip != 0, binding.local.ip != 0, binding.interface != 0,
+                      !binding.is_of_ipv6_socket, lot);
   };
   return rank(first) > rank(second);
 }

@@ -26,7 +26,8 @@ struct Binding : Sharing {
     return interface == 0 || (interface == kLoopbackIndex) == is_loopback(ip);
   }
 
-  bool receiving = true;  // false for a TCP socket that does not listen
+  bool is_of_ipv6_socket = false;  // even if it binds a mapped address
+  bool receiving = true;           // false for a TCP socket that does not listen
   Binding* chained = nullptr;
   Address local;
   Address remote;       // with an address, it takes only that peer's packets

@@ -102,8 +102,9 @@ def test_acknowledgements_leave_a_dead_path(lab, stack):
 
 
 @BOTH
-def test_a_socket_of_ipv4_comes_before_one_of_both_families(lab, stack):
-    output = lab.run(experiment(python(0, """
+@pytest.mark.parametrize("addresses", [("", ""), ("127.0.0.1", "::ffff:127.0.0.1")], ids=["any", "mapped"])
+def test_a_socket_of_ipv4_comes_before_one_of_both_families(lab, stack, addresses):
+    output = lab.run(experiment(python(0, f"""
         import itertools, select, socket
         families = socket.AF_INET, socket.AF_INET6
         for port, (kind, option, order) in enumerate(itertools.product(
@@ -114,7 +115,7 @@ def test_a_socket_of_ipv4_comes_before_one_of_both_families(lab, stack):
             doors = [socket.socket(family, kind) for family in order]
             for door in doors:
                 door.setsockopt(socket.SOL_SOCKET, option, 1)
-                door.bind(("", port))
+                door.bind(({addresses}[families.index(door.family)], port))
                 if kind == socket.SOCK_STREAM:
                     door.listen(99)
             for end in (ends := [socket.socket(socket.AF_INET, kind) for _ in range(12)]):

@@ -8,7 +8,7 @@ namespace slowlight::runtime {
 
 DatagramSocket::DatagramSocket(int domain, int type, int protocol, DatagramEndpoint::Kind kind)
     : InetSocket(domain, type, protocol), endpoint_(stack().datagrams(), relay_, kind, protocol) {
-  endpoint_.ipv6 = domain == AF_INET6;
+  endpoint_.ipv6 = endpoint_.is_of_ipv6_socket = domain == AF_INET6;
   endpoint_.ipv6_only = endpoint_.ipv6 && kind != DatagramEndpoint::Kind::kUdp;
   take_program_priority();
 }

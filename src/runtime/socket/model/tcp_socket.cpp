@@ -13,7 +13,7 @@ namespace slowlight::runtime {
 Socket* make_tcp_socket(int domain) { return new TcpSocket(domain); }
 
 TcpSocket::TcpSocket(int domain) : InetSocket(domain, SOCK_STREAM, IPPROTO_TCP) {
-  port_.ipv6 = domain == AF_INET6;
+  port_.ipv6 = port_.is_of_ipv6_socket = domain == AF_INET6;
   take_program_priority();
 }
 
