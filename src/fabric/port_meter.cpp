@@ -45,7 +45,11 @@ void PortMeter::advance(VirtualTime now, const SwitchPort& port, bool paused, Wo
     rest_.marks += sample_.marks;
     rest_.trims += sample_.trims;
     const bool idle = port.busy_until <= now_ && (paused ? now_ >= still_from_ : port.occupied == 0);
-    if (idle || now_ >= settings_.to) now_ = settings_.interval_start(now);
+    if (idle || now_ >= settings_.to) {
+      now_ = settings_.interval_start(now);
+    } else if (port.busy_until <= now_ && !paused) {
+      skip_held(now, port, workspace);
+    }
     sample_ = blank(now_);
     if (settings_.busiest != 0 &&
         workspace.port_samples.size() > 2 * workspace.port_samples_kept + kPruneSamplesMin) {
@@ -53,6 +57,16 @@ void PortMeter::advance(VirtualTime now, const SwitchPort& port, bool paused, Wo
       workspace.port_samples_kept = workspace.port_samples.size();
     }
   }
+}
+
+void PortMeter::skip_held(VirtualTime now, const SwitchPort& port, Workspace& workspace) {
+  const VirtualTime until = settings_.interval_start(std::min(now, settings_.to));
+  if (until <= now_) return;
+  if (until > settings_.from) {
+    const VirtualTime from = std::max(now_, settings_.interval_start(settings_.from));
+    add_measurement(workspace.records, HeldPort{from, until, port.queued_bytes, link_, named_});
+  }
+  now_ = until;
 }
 
 void PortMeter::record_open(Segment& segment) const {

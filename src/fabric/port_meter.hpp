@@ -2,7 +2,7 @@
 //
 // A paused port is worth a sample even when nothing happens to it, but a deadlock lasts for ever. So samples
 // end once a paused port has stood still for a while. Nothing in a row would say that of a queue which a
-// switch's own code holds, so that has all its samples.
+// switch's own code holds, so the table gives that all its rows, from one record.
 #pragma once
 
 #include "experiment/measure_settings.hpp"
@@ -32,6 +32,7 @@ class PortMeter {
  private:
   PortSample blank(VirtualTime start) const { return {.start = start, .link = link_, .named = named_}; }
   bool is_worth_keeping() const;
+  void skip_held(VirtualTime now, const SwitchPort& port, Workspace& workspace);
 
   const MeasureSettings& settings_;
   LinkId link_;

@@ -15,7 +15,7 @@ PortTable::PortTable(const OutputContext& context, Period window)
       window_(window) {}
 
 void PortTable::add_epoch(const CommittedEpoch& epoch) {
-  write(measurements_of<PortSample>(epoch.records), kNever);
+  write_beside(measurements_of<HeldPort>(epoch.records), measurements_of<PortSample>(epoch.records));
   open_ = measurements_of<PortSample>(epoch.records, PortSample::kOpenKind);
   marks_ = measurements_of<PortMarks>(epoch.records);
 }
@@ -36,6 +36,35 @@ void PortTable::write_marks() {
   for (const PortMarks& port : marks_)
     table.add_row("{},{},{}\n", name_of_port(port.link), port.marks, port.trims);
   table.flush();
+}
+
+// A held queue may stand for more samples than memory holds, so they are made a stretch at a time.
+void PortTable::write_beside(std::vector<HeldPort> held, std::vector<PortSample> samples) {
+  constexpr int64_t kStretchIntervals = 256;
+  const MeasureSettings& settings = context_.experiment.measure;
+  if (!held.empty()) std::ranges::sort(samples, std::greater{}, &PortSample::start);
+  while (!held.empty()) {
+    const VirtualTime first = std::ranges::min(held, {}, &HeldPort::from).from;
+    const VirtualTime end =
+        first + std::min((kNever - first) / settings.interval, kStretchIntervals) * settings.interval;
+    if (end <= first) throw Error("a segment measures a port beyond all time");
+    std::vector<PortSample> stretch;
+    for (; !samples.empty() && samples.back().start < end; samples.pop_back())
+      stretch.push_back(samples.back());
+    for (HeldPort& port : held) {
+      for (; port.from < std::min(port.until, end); port.from += settings.interval) {
+        const Period part = interval_at(settings, port.from).within(window_);
+        stretch.push_back({.start = port.from,
+                           .queue_byte_ns = port.queue_bytes * (to_ns(part.to) - to_ns(part.from)),
+                           .queue_bytes_max = port.queue_bytes,
+                           .link = port.link,
+                           .named = port.named});
+      }
+    }
+    std::erase_if(held, [](const HeldPort& port) { return port.from >= port.until; });
+    write(std::move(stretch), kNever);
+  }
+  write(std::move(samples), kNever);
 }
 
 void PortTable::write(std::vector<PortSample> samples, VirtualTime end) {

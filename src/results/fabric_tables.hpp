@@ -25,6 +25,7 @@ class PortTable : public Output {
 
  private:
   void write(std::vector<PortSample> samples, VirtualTime end);
+  void write_beside(std::vector<HeldPort> held, std::vector<PortSample> samples);
   void write_marks();
   std::string name_of_port(uint64_t link) const;
 

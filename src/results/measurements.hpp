@@ -36,6 +36,18 @@ struct PortSample {
   bool operator==(const PortSample&) const = default;
 };
 
+// Stands for the samples of whole intervals in which a switch's own code held a queue, and nothing else
+// happened.
+struct HeldPort {
+  using Plain = void;
+  static constexpr const char* kKind = "ports.held";
+
+  VirtualTime from, until;  // both begin intervals
+  uint64_t queue_bytes = 0;
+  LinkId link = 0;
+  uint32_t named = 0;
+};
+
 // What a port has marked and trimmed since time zero, measured or not. Left out while it is nothing.
 struct PortMarks {
   using Plain = void;

@@ -1,4 +1,6 @@
 """What a switch's own code is told of its queues, and what the tables then show."""
+from collections import Counter
+
 import pytest
 
 from harness import experiment, fat_tree, program, slowlight
@@ -68,6 +70,18 @@ def test_a_held_queue_has_all_its_rows(lab):
                  sender(1, 1, 10, 0), measure={"ports": "tor0>h0", "interval": "100us"})
     held = [int(row["start_ns"]) for row in output.table("ports.csv") if row["queue_max_bytes"] == "40280"]
     assert held[:50] == list(range(0, 5_000_000, 100_000))
+
+
+def test_a_queue_that_stays_held_takes_no_memory_by_the_time(lab):
+    (lab.inputs / "mine.c").write_text("""#include "slowlight_switch.h"
+      static void start(const struct switch_device* s) { switch_hold(0, 0); }
+      const struct switch_hooks hooks = {.start = start};""")
+    output, peak = lab.run_for_peak(experiment(
+        LISTENER, sender(1, 1, 1, 0), switch={"tor": {"own": {"code": "mine.c"}}}, stop="1s",
+        measure={"ports": "tor0>h0", "interval": "1us", "from": "1000500ns"}))
+    with open(output.path / "ports.csv") as table:
+        rows = Counter(line.split(",", 1)[1] for line in table)
+    assert rows["tor0>h0,0.0000,0,0,4028,4028,0,0,0,0\n"] == 999_000 and peak < 200e6
 
 
 def test_a_ports_rate_follows_the_faults(lab):
