@@ -12,6 +12,10 @@ KBUILD_CFLAGS += -include $(srctree)/arch/library/include/asm/instructions.h
 KBUILD_CFLAGS_MODULE += -pg
 KBUILD_CFLAGS += -mmemset-strategy=unrolled_loop:256:noalign,libcall:-1:noalign
 KBUILD_CFLAGS += -mmemcpy-strategy=unrolled_loop:256:noalign,libcall:-1:noalign
+# A user's module chooses its clock and its assembly by these. Linux's own code would take the port for a PC.
+ifdef KBUILD_EXTMOD
+KBUILD_CPPFLAGS += -DCONFIG_X86 -DCONFIG_X86_64
+endif
 ifdef CONFIG_LIBRARY_COUNTED
 KBUILD_CFLAGS += -ffixed-r11 -wrapper sh,$(srctree)/arch/library/counting.sh
 LDFLAGS_vmlinux += --wrap=schedule

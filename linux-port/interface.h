@@ -119,6 +119,8 @@ struct library_host {
 	void (*place_section)(const char *module, const char *section, unsigned long address); /* for a debugger */
 	void (*miss_module)(const char *name);
 	void (*panic)(const char *reason, const char *backtrace); /* does not return */
+	/* For a counted call that polls. Unless this gives 0, resume() comes once its work so far is paid for. */
+	int (*resume_when_paid)(struct library_call *call);
 };
 
 struct library_kernel {

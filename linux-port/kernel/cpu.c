@@ -32,6 +32,7 @@ static struct task_struct *switched_from;
 static unsigned long spins; /* since time last passed, or there was progress */
 static unsigned long atomic_spins; /* likewise */
 static u64 progress_at;
+static u64 counted_before_spins, counted_before_atomic_spins; /* instructions */
 
 /* A frame for library_switch() to pop: six registers, `start`, and a null return address. */
 static void *first_frame(void *stack, void (*start)(void))
@@ -143,8 +144,13 @@ void library_note_bounded_wait(void) { progress_at = library.now; }
 
 static void set_policy(int policy) { sched_setscheduler_nocheck(current, policy, &(struct sched_param){}); }
 
-static void stall(void)
+static u64 counted(void) { return IS_ENABLED(CONFIG_LIBRARY_COUNTED) ? library_instructions : 0; }
+
+/* The wait stands for the loop's rounds, of which a real clock would have allowed far fewer. So they are free. */
+static void stall(u64 counted_before)
 {
+	if (IS_ENABLED(CONFIG_LIBRARY_COUNTED))
+		library_instructions = min(library_instructions, counted_before);
 	if (library.now - progress_at > LOCKUP_MS * NSEC_PER_MSEC)
 		panic("soft lockup: a task has spun for %d ms", LOCKUP_MS);
 	library_wait(library.now + STALL_NS);
@@ -153,6 +159,8 @@ static void stall(void)
 /* Nothing else can run meanwhile, so there is nobody to give way to. */
 static void maybe_spinning_atomically(void)
 {
+	if (atomic_spins == 0)
+		counted_before_atomic_spins = counted();
 	if (likely(++atomic_spins < SPINS_ATOMIC) || !library_host_sp || !library.booted)
 		return;
 	if (atomic_spins == SPINS_ATOMIC)
@@ -161,8 +169,9 @@ static void maybe_spinning_atomically(void)
 		unsigned long looks = atomic_spins;
 
 		atomic_spins = 0; /* the interrupts that are taken look at the clock too */
-		stall();
+		stall(counted_before_atomic_spins);
 		atomic_spins = looks;
+		counted_before_atomic_spins = counted();
 	}
 }
 
@@ -178,13 +187,15 @@ void library_maybe_spinning(void)
 		return maybe_spinning_atomically();
 	if (is_idle_task(current) || !library_host_sp)
 		return;
+	if (spins == 0)
+		counted_before_spins = counted();
 	if (likely(++spins < (known ? SPINS_LATER : SPINS_FIRST)) || !library.booted)
 		return;
 	if (!known) {
 		set_policy(SCHED_IDLE);
 		progress_at = library.now;
 	}
-	stall();
+	stall(counted_before_spins);
 }
 
 void library_stop_spinning(void)

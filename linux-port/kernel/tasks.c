@@ -60,9 +60,14 @@ static bool reach(const void __user *address, unsigned long bytes, bool writes)
 }
 
 #ifdef CONFIG_LIBRARY_COUNTED
-/* What a woken call does is its thread's work, and not that of the interrupt which woke it. */
+/*
+ * A call that gives way while it could go on is polling, and the clock must move by what its round has cost.
+ * What a woken call does is its thread's work, and not that of the interrupt which woke it.
+ */
 void __wrap_schedule(void)
 {
+	if (current->thread.call && task_is_running(current) && HOST(resume_when_paid)(current->thread.call))
+		set_current_state(TASK_UNINTERRUPTIBLE);
 	__real_schedule();
 	while (current->thread.call && HOST(reach)(current->thread.call, NULL, 0, false) == LIBRARY_LATER) {
 		set_current_state(TASK_UNINTERRUPTIBLE);

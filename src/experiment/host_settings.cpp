@@ -231,6 +231,38 @@ std::map<std::vector<size_t>, std::vector<HostId>> group_hosts(const std::vector
   return groups;
 }
 
+struct LikeHosts {
+  std::vector<size_t> layers;
+  Layers applying;
+  LinkDemand demand;
+  std::vector<HostId> hosts;
+};
+
+// The model's defaults are bounds, which the fastest of some hosts sets. Linux's must fit each host's links.
+std::vector<LikeHosts> kinds_of_hosts(const std::vector<Setting>& layers, const Topology& topology) {
+  std::vector<LikeHosts> kinds;
+  for (const auto& [numbers, hosts] : group_hosts(layers, topology.hosts())) {
+    Layers applying;
+    for (const size_t number : numbers) applying.maps.push_back(layers[number]);
+    const bool are_exact = uses_linux(applying);
+    std::map<std::pair<Rate, Rate>, LikeHosts> by_rates;
+    for (const HostId host : hosts) {
+      Rate fastest, all;
+      for (const LinkId link : topology.links_of(node_of(host))) {
+        fastest = std::max(fastest, topology.link(link).rate);
+        all.bits_per_second += topology.link(link).rate.bits_per_second;
+      }
+      auto& kind = by_rates[are_exact ? std::pair(fastest, all) : std::pair<Rate, Rate>()];
+      if (kind.hosts.empty()) kind = {numbers, applying};
+      kind.demand.rate = std::max(kind.demand.rate, fastest);
+      kind.demand.host_rate = std::max(kind.demand.host_rate, all);
+      kind.hosts.push_back(host);
+    }
+    for (auto& [rates, kind] : by_rates) kinds.push_back(std::move(kind));
+  }
+  return kinds;
+}
+
 void for_each_kernel(auto& settings, const auto& visit) {
   if (settings.kernel) visit(*settings.kernel);
   for (auto& other : settings.others) {
@@ -267,18 +299,8 @@ HostSettings read_host_settings(const Setting& section, const Topology& topology
   std::vector<bool> has_model(layers.size()), has_linux(layers.size()), has_counted(layers.size());
   std::vector<bool> has_sockets(layers.size());
   std::vector<std::pair<size_t, HostSettings>> bypassing;  // by layer
-  for (const auto& [numbers, hosts] : group_hosts(layers, topology.hosts())) {
-    Layers applying;
-    for (const size_t number : numbers) applying.maps.push_back(layers[number]);
-    LinkDemand demand{.round_trip = round_trip};
-    for (const HostId host : hosts) {
-      for (const LinkId link : topology.links_of(node_of(host)))
-        demand.rate = std::max(demand.rate, topology.link(link).rate);
-      Rate all;
-      for (const LinkId link : topology.links_of(node_of(host)))
-        all.bits_per_second += topology.link(link).rate.bits_per_second;
-      demand.host_rate = std::max(demand.host_rate, all);
-    }
+  for (auto& [numbers, applying, demand, hosts] : kinds_of_hosts(layers, topology)) {
+    demand.round_trip = round_trip;
     HostSettings kind = read_one_kind(applying, topology, demand, folder, cpus_differ);
     for (const size_t number : numbers) {
       (kind.kernel ? has_linux : has_model)[number] = true;

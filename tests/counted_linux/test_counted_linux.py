@@ -8,6 +8,7 @@ from execution.test_drawn_threads import SEEDS, check_everywhere, drawn_experime
 from execution.test_shared_sockets import ns_of_four_writers, run_sender
 from execution.test_skipped_polling import build
 from harness import GUESTS, TEST_GUESTS, Lab, experiment, fat_tree, program, slowlight
+from linux_hosts import write_module
 from stock import run_everywhere
 
 CPUS = TEST_GUESTS / "cpus"
@@ -144,3 +145,34 @@ def test_a_flood_is_dropped_and_leaves_the_threads_their_share(lab):
     received, woken_us = map(int, output.text(1).split())
     assert received > 100 and 20_000 <= woken_us < 20_010
     slowlight("verify", output.path)
+
+
+POLLER = """
+    #include <linux/sched/signal.h>
+    static int set_it(const char *text, const struct kernel_param *unused) {
+      const u64 end = ktime_get_ns() + 1000 * simple_strtoul(text + 1, NULL, 10);
+      if (*text == 'b') local_bh_disable();
+      while (ktime_get_ns() < end && !signal_pending(current)) *text == 's' ? schedule() : cpu_relax();
+      if (*text == 'b') local_bh_enable();
+      return 0;
+    }
+    module_param_call(now, set_it, NULL, NULL, 0200);"""
+
+
+def test_a_poll_in_the_kernel_takes_its_own_time(lab):
+    """It gives way, relaxes, or has its bottom halves off. The last is ended by a signal."""
+    build(lab, """const int file = open("/sys/module/poller/parameters/now", 1);
+        const char* polls[] = {"s0", "s0", "s2", "s50", "r2", "r50", "b2", "b50", "s9000"};
+        for (int i = 0; i < 9; ++i) {
+          if (i == 8) ualarm(100, 0);
+          start = ns(CLOCK_MONOTONIC), ticks = ns(CLOCK_THREAD_CPUTIME_ID);
+          write(file, polls[i], strlen(polls[i]));
+          printf("%ld %ld\\n", ns(CLOCK_MONOTONIC) - start, ns(CLOCK_THREAD_CPUTIME_ID) - ticks);
+        }""", functions="#include <string.h>")
+    host = COUNTED_LINUX | {"linux": {"modules": [write_module(lab, "poller", POLLER)]}}
+    settings = experiment(program(0, "./poll"), host=host)
+    output = lab.run(settings)
+    _, (none, _), *polls = ([int(word) for word in line.split()] for line in output.text(0).splitlines())
+    assert [(took - none) / 1000 for took, _ in polls] == pytest.approx([2, 50] * 3 + [100], abs=2.5)
+    assert polls[1][1] == pytest.approx(polls[1][0], abs=100), "a thread that gives way keeps its core"
+    assert lab.run(settings, "--local", 2, "--epoch", "1ms").digest == output.digest

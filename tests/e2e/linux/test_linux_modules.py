@@ -65,6 +65,12 @@ def test_homas_settings_follow_the_link_unless_the_user_gives_them(lab):
     assert lab.run(on_linux(reader, host=host)).text(0, "stdout").split() == ["100000", "77"]
     assert lab.run(on_linux(reader, host={**host, "nics": 4})).text(0, "stdout").split() == ["400000", "77"]
 
+    links = [{"between": [0, "s"], "rate": "25Gbps"}, {"between": [1, "s"], "rate": "400Gbps"}, [2, "s"]]
+    mixed = lab.run(on_linux({**reader, "hosts": "all"}, host=linux(modules=[module]),
+                             topology={"graph": {"hosts": 3, "switches": ["s"], "links": links}}))
+    assert [mixed.text(host).split() for host in range(3)] == [["25000", "10"], ["400000", "5"],
+                                                               ["100000", "5"]]
+
 
 def test_a_compile_error_names_the_users_file(lab):
     module = write_module(lab, "wrong", "int broken(void) { return missing; }")
@@ -137,6 +143,20 @@ def printed_by(lab, body, ahead="", **options):
     host = linux(modules=[write_module(lab, "mine", code)])
     output = lab.run(on_linux(program(0, "sleep", "0.1"), host=host), **options)
     return re.findall(r"said (.*)", output.text(0, "dmesg")) or output.process.stderr
+
+
+def test_a_module_that_chooses_by_the_architecture_learns_its_clocks_rate(lab):
+    ahead = """#include <linux/delay.h>
+        #if defined(CONFIG_X86) && defined(CONFIG_X86_64)
+        #include <asm/tsc.h>
+        #define CYCLES rdtsc()
+        #define KHZ tsc_khz
+        #else
+        #define CYCLES get_cycles()
+        #define KHZ 1000000
+        #endif"""
+    body = r'u64 began = CYCLES; udelay(700); pr_info("said %llu\n", (CYCLES - began) * 1000 / KHZ)'
+    assert printed_by(lab, body, ahead) == ["700"]
 
 
 def test_a_module_cannot_see_the_real_machine(lab):

@@ -8,6 +8,7 @@
 #include "runtime/sched/counting.hpp"
 #include "runtime/sched/scheduler.hpp"
 #include "runtime/signal/async_io.hpp"
+#include "runtime/signal/signals.hpp"
 #include "runtime/socket/linux/card.hpp"
 #include "runtime/syscall_table.hpp"
 #include "runtime/text.hpp"
@@ -26,6 +27,7 @@ struct ThreadCall : library_call {
   Thread* thread = current.thread;  // null while booting
   AddressSpace* space = current.space;
   bool wants_memory = false;
+  bool polls = false;
   bool was_stopped = false;
 };
 
@@ -52,6 +54,16 @@ library_reach reach(library_call* asking, const void* address, unsigned long byt
   if (bytes != 0 && guest.address() - state.offset < state.bytes)
     return call.thread->stand_ins != 0 ? LIBRARY_REACHED : LIBRARY_FAULT;
   return (writes ? may_write(guest, bytes) : may_read(guest, bytes)) ? LIBRARY_REACHED : LIBRARY_FAULT;
+}
+
+// A thread that pays nothing would keep the clock still.
+int resume_when_paid(library_call* asking) {
+  if (asking->awaited == kInBackground) return 0;
+  auto& call = static_cast<ThreadCall&>(*asking);
+  if (!call.thread || call.thread->process->start_up.lasts || this_host().is_dying) return 0;
+  call.polls = true;
+  wake(*call.thread, Wake::kReady);
+  return 1;
 }
 
 void finish(library_call* call) {
@@ -116,7 +128,8 @@ Library::Library(const KernelConfig& config, Card& card)
                   if (!library().booting_) note_unsupported((Text() << "kernel module " << name).view());
                 },
             .panic = [](const char* reason,
-                        const char* backtrace) { library().fail("kernel panic: ", reason, backtrace); }} {
+                        const char* backtrace) { library().fail("kernel panic: ", reason, backtrace); },
+            .resume_when_paid = resume_when_paid} {
   const HostConfig& host = link::port().config;
   kernel_.host = &host_;
   kernel_.parameters = config.built_in_parameters;
@@ -211,7 +224,10 @@ long Library::call_for_guest(long number, const CallWords& words, OwnMemory own,
       skip_to_deadline();
     } else if (call.thread->owed > Duration{}) {
       pay_until(time_reached(*call.thread));
-    } else if (std::exchange(call.wants_memory, false)) {
+    } else if (call.polls && !call.interrupted && call.thread->attention && is_interrupted(*call.thread)) {
+      interrupt(call);
+    } else if (call.wants_memory || call.polls) {
+      call.wants_memory = call.polls = false;
       run_after(&library_kernel::resume);
     } else if (call.interrupted) {  // it is in a wait that no signal ends
       sleep_with(call.thread->timeout, kNever);
