@@ -85,15 +85,24 @@ int run_job(const std::vector<std::string>& hosts, char* const* command) {
   std::array<char, 64> name{};
   must(gethostname(name.data(), name.size() - 1), "gethostname");
   if (std::ranges::find(hosts, name.data()) == hosts.end()) return 0;
-  // The first cannot end before it has dismissed this host, so it is still there.
-  if (hosts.front() != name.data()) greet(hosts.front());
-  const int listener = listen_for_commands();
-  describe_cluster(hosts);
-  limit_descriptors(hosts.size());
-  if (hosts.front() != name.data()) return serve_commands(listener, 0);
-  const int status = serve_commands(listener, spawn(command));
-  std::for_each(hosts.begin() + 1, hosts.end(), dismiss);
-  return status;
+  const auto prepare = [&] {
+    const int listener = listen_for_commands();
+    describe_cluster(hosts);
+    limit_descriptors(hosts.size());
+    return listener;
+  };
+  if (hosts.front() == name.data()) {
+    const int listener = prepare();
+    return lead(listener, spawn(command), std::span(hosts).subspan(1));
+  }
+  // The first waits for each host to come once. One that comes back from a crash knows so by this file.
+  const std::string mark = ".mpi-" + std::to_string(port());
+  if (const std::optional<int> tie = greet(hosts.front(), name.data(), std::filesystem::exists(mark))) {
+    std::ofstream{mark};
+    follow(prepare(), *tie);
+  }
+  std::filesystem::remove(mark);
+  return 0;
 }
 
 }  // namespace

@@ -79,6 +79,15 @@ def test_a_child_that_it_did_not_start_may_end(lab):
     assert lab.run(experiment(program(0, "sh", "-c", script), show=[str(GUESTS)])).text(0) == "done\n"
 
 
+@pytest.mark.parametrize("crash", [{"at": "100ms"}, {"at": "100ms", "until": "200ms"},
+                                   {"at": "100ms", "until": "2s"}])
+def test_a_job_ends_well_without_a_host_that_has_crashed(lab, crash):
+    script = "sleep 1; mpirun.openmpi --host h0,h2 hostname | sort"
+    output = lab.run(experiment(program("all", "mpi", "0-2", "sh", "-c", script), stop="1000s",
+                                faults={"host": 1, "crash": True, **crash}))
+    assert output.text(0).split() == ["h0", "h2"] and output.summary["reason"] == "every program exited"
+
+
 @pytest.mark.parametrize("entries, message", [
     ([program("all", "mpi", "0-3", "mpirun.openmpi", "false")], "exited with status 1"),
     ([program("0-2", "mpi", "0-3", "true")], "cannot reach mpi on h3"),
