@@ -163,9 +163,28 @@ bool GdbServer::on_trap(const Report& report) {
     stop_in_kernel(report, SIGTRAP, reason);
     return is_ours || was_stepping;
   }
+  const bool was_abandoned = abandoned_steps_.erase(report.tid) != 0;
+  if (was_stepping && was_abandoned && report.tid != stepping_tid_) return true;
   last_ = report;
+  while (process_ && lone_step_from_ && report.tid != stepping_tid_) end_lone_step();
+  last_.tid = report.tid;
   stop(SIGTRAP, reason);
   return true;
+}
+
+// gdb steps a thread over a breakpoint alone, and cannot be told of another's stop meanwhile. But others run
+// if that thread blocks or pays. Should it not even have taken its step, a signal that gdb passes over in
+// silence makes gdb resume them all.
+void GdbServer::end_lone_step() {
+  const std::optional<GuestThread> thread = find_thread(stepping_tid_);
+  if (!thread) return lone_step_from_.reset();
+  last_.tid = stepping_tid_;
+  abandoned_steps_.insert(stepping_tid_);
+  stop(place_of(*thread) == lone_step_from_ ? SIGURG : SIGTRAP);
+}
+
+uint64_t GdbServer::place_of(const GuestThread& thread) const {
+  return process_->load<contract::Registers>(thread.registers).rip;
 }
 
 void GdbServer::stop_in_kernel(const Report& report, int signal, const std::string& reason) {
@@ -200,7 +219,9 @@ void GdbServer::stop(int signal, const std::string& reason) {
   const std::vector<GuestThread> all = threads();
   if (all.empty()) return say_exited("W00");
   process_->store(last_.changed, true);
+  if (stepping_tid_ != 0 && stepping_tid_ != last_.tid) abandoned_steps_.insert(stepping_tid_);
   set_stepping(0);
+  lone_step_from_.reset();
   selected_tid_ = kernel_registers_ != 0 ? kKernelTid : find_thread(last_.tid) ? last_.tid : all.front().tid;
   stop_reply_ = fmt::format("T{:02x}{}thread:{:x};", gdb_signal(signal), reason, selected_tid_);
   std::fflush(nullptr);
@@ -225,6 +246,8 @@ void GdbServer::serve() {
       const bool steps = std::tolower((*packet)[6]) == 's';
       ByteView thread = ByteView(*packet).substr(std::min(packet->find(':'), packet->size() - 1) + 1);
       if (steps) set_stepping(thread.empty() ? selected_tid_ : static_cast<int>(take_number(thread)));
+      if (const auto stepped = find_thread(stepping_tid_); stepped && std::ranges::count(*packet, ';') == 1)
+        lone_step_from_ = place_of(*stepped);
       return;
     }
     if (*packet == "k") break;
@@ -328,6 +351,7 @@ Bytes GdbServer::change_breakpoint(bool insert, uint64_t address) {
 
 // Moves the trap flag to this thread; 0 for none.
 void GdbServer::set_stepping(int tid) {
+  abandoned_steps_.erase(tid);
   for (const int changed : {std::exchange(stepping_tid_, tid), tid}) {
     const std::optional<GuestThread> thread = find_thread(changed);
     if (!thread) continue;

@@ -47,6 +47,8 @@ class GdbServer {
 
   void note_image(const Report& report);
   bool on_trap(const Report& report);
+  void end_lone_step();
+  uint64_t place_of(const GuestThread& thread) const;
   void stop_in_kernel(const Report& report, int signal, const std::string& reason = {});
   void stop(int signal, const std::string& reason = {});
   void say_exited(const std::string& packet);
@@ -73,6 +75,8 @@ class GdbServer {
   Bytes stop_reply_;
   int selected_tid_ = 0;
   int stepping_tid_ = 0;
+  std::optional<uint64_t> lone_step_from_;  // its address, if gdb has resumed no other thread
+  std::set<int> abandoned_steps_;           // threads that may yet end a step that gdb no longer awaits
   std::map<uint64_t, Bytes>
       breakpoints_;            // the bytes that they replaced; kept after removal, for forked copies
   std::set<uint64_t> hidden_;  // among those

@@ -144,6 +144,19 @@ void emulate_instruction(Thread& thread) {
   emulate(instruction, thread);
 }
 
+// If the instruction beneath a debugger's breakpoint would wait for other threads, it does so before the
+// stop. Then nobody runs while the debugger has the breakpoint lifted.
+void await_order_at_breakpoint(Thread& thread) {
+  const uint64_t place = --thread.registers.rip;
+  debug::report(DebugEvent::Kind::kHideBreakpoints);
+  const pieces::Step step = pieces::step_at(place);
+  debug::report(DebugEvent::Kind::kShowBreakpoints);
+  const bool is_int3 = *static_cast<const uint8_t*>(pointer_to(place)) == 0xcc;
+  if (is_int3 && !MemoryOrder::before_step(thread, {step.effect, place + step.length, true}))
+    return_to_guest();
+  ++thread.registers.rip;
+}
+
 }  // namespace
 
 bool Tracing::before_step(Thread& thread, const NextStep& step) {
@@ -353,6 +366,7 @@ void Executor::stop_amid_copy(Thread& thread) {
       if (is_watching() && !thread.attention && !thread.steps.is_on()) after_instruction(thread, false);
       return_to_guest();
     case Stop::kBreakpoint:
+      if (this_host().debugged && current.space->is_ordered()) await_order_at_breakpoint(thread);
       stop_with({SIGTRAP, SI_KERNEL, nullptr, kBreakpointTrap});
     case Stop::kDebugTrap:
       stop_with({SIGTRAP, TRAP_BRKPT, pointer_to(rip), kDebugTrap});

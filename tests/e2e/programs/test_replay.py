@@ -2,6 +2,7 @@
 import re
 import subprocess
 
+from execution.test_skipped_polling import build as build_poll
 from harness import TEST_GUESTS, ROOT, experiment, flow_experiment, program, slowlight
 
 RERUN = "Running the experiment again"
@@ -109,3 +110,21 @@ def test_bad_input_is_named(lab):
     assert "is no file" in replay(output, "--program", "missing", status=2).stderr
     assert "holds other files" in replay(output, "-o", lab.inputs, status=2).stderr
     assert "holds no run" in slowlight("replay", lab.inputs, "--host", 0, status=2).stderr
+
+
+def test_gdb_sees_each_hit_of_two_threads_on_counted_cores(lab):
+    build_poll(lab, """pthread_t other;
+        pthread_create(&other, 0, consumer, 0);
+        for (int i = 0; i < 20; ++i) produce(i);
+        pthread_join(other, 0);""", "-g", """
+        static void produce(int item) {
+          for (int k = 0; k < 2000 + item; ++k) table[0] += k; }
+        static void consume(int item) {
+          for (int k = 0; k < 2000 + item; ++k) table[32] += k; }
+        static void* consumer(void* unused) { for (int i = 0; i < 20; ++i) consume(i); }""")
+    output = lab.run(experiment(program(0, "./poll"), host={"cpu": "counted", "cores": 2},
+                                trace={"arrivals": 0}))
+    said = debug(output, "break produce", "break consume", *["continue"] * 41)
+    for function in "produce", "consume":
+        assert re.findall(rf"hit Breakpoint ., {function} \(item=(\d+)", said) == [str(i) for i in range(20)]
+    assert "sends are as recorded" in said
