@@ -76,7 +76,11 @@ void AddressSpace::catch_up() {
   if (std::exchange(is_behind_, false)) {
     for (Mapping& mapping : mappings_) {
       if (mapping.shared || mapping.copied_end != Mapping::kNoEnd) pieces::forget(mapping.begin, mapping.end);
-      if (mapping.shared && !mapping.is_view && !backing_at(mapping, mapping.begin).blob) map_real(mapping);
+      if (mapping.shared && !mapping.is_view && !backing_at(mapping, mapping.begin).blob) {
+        map_real(mapping);
+        has_shared_view = true;
+        note_sharing();
+      }
       if (Rdma* rdma = current.host->rdma; rdma && mapping.shown_end() != mapping.end)
         rdma->keep_pages(mapping.shown_end(), mapping.end);
       hide_beyond_copy(mapping);

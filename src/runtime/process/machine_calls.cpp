@@ -69,10 +69,13 @@ long sys_rseq(GuestPtr<struct rseq> area, uint32_t bytes, int flags) {
   return write_guest(area.as<int32_t>(), start_and_cpu) ? 0 : -EFAULT;
 }
 
-// One thread acts at a time, so every barrier holds already.
+// One thread acts at a time, so every barrier of memory holds already.
 long sys_membarrier(int command, uint32_t flags) {
   constexpr int kCommands = 2 * MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED_RSEQ - 1;
   if (flags != 0 || (command & ~kCommands) || (command & (command - 1))) return -EINVAL;
+  if (command == MEMBARRIER_CMD_PRIVATE_EXPEDITED_RSEQ) {
+    for (Thread& thread : this_core().runnable) disturb_sequence(thread);
+  }
   return command == MEMBARRIER_CMD_QUERY ? kCommands : 0;
 }
 

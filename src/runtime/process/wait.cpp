@@ -39,7 +39,8 @@ bool take_change(Process& child, int options, Change& change) {
   const int status = ended ? child.status : child.unreported_change;
   const int needed = ended ? WEXITED : WIFCONTINUED(status) ? WCONTINUED : WIFSTOPPED(status) ? WSTOPPED : 0;
   if (!(options & needed)) return false;
-  change = {status, describe_child(child, status), cpu_time_of(child) + child.children_cpu_time};
+  change = {status, describe_child(child, status),
+            by_own_clock(cpu_time_of(child)) + child.children_cpu_time};
   if (options & WNOWAIT) return true;
   child.unreported_change = 0;
   if (ended) {
@@ -89,14 +90,14 @@ long sys_waitid(int type, int id, GuestPtr<siginfo_t> guest_info, int options, G
 
 long sys_getrusage(int who, GuestPtr<rusage> guest_usage) {
   if (who != RUSAGE_SELF && who != RUSAGE_CHILDREN && who != RUSAGE_THREAD) return -EINVAL;
-  const LongDuration used = who == RUSAGE_SELF     ? cpu_time_of(this_process())
-                            : who == RUSAGE_THREAD ? LongDuration{cpu_time_of(this_thread())}
+  const LongDuration used = who == RUSAGE_SELF     ? by_own_clock(cpu_time_of(this_process()))
+                            : who == RUSAGE_THREAD ? by_own_clock(cpu_time_of(this_thread()))
                                                    : this_process().children_cpu_time;
   return guest_usage && write_usage(guest_usage, used) ? 0 : -EFAULT;
 }
 
 long sys_times(GuestPtr<tms> guest_times) {
-  const tms used{.tms_utime = static_cast<clock_t>(cpu_time_of(this_process()) / kClockTick),
+  const tms used{.tms_utime = static_cast<clock_t>(by_own_clock(cpu_time_of(this_process())) / kClockTick),
                  .tms_cutime = static_cast<clock_t>(this_process().children_cpu_time / kClockTick)};
   return !guest_times || write_guest(guest_times, used) ? since_boot() / kClockTick : -EFAULT;
 }

@@ -119,7 +119,7 @@ void print_hundredths(Printer& out, uint64_t hundredths) {
 // The machine was idle until the run began.
 Duration idle_since_boot(uint32_t core) {
   const Cores* cores = this_host().cores;
-  return cores ? since_boot() - cores->busy_time(core) : this_host().uptime + this_core().idle_time;
+  return since_boot() - own_time(cores ? kTimeZero + cores->busy_time(core) : now() - this_core().idle_time);
 }
 
 LongDuration idle_since_boot() {

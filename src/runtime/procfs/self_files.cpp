@@ -79,10 +79,10 @@ void print_statistics(Printer& out, const Thread& thread, LongDuration cpu_time,
 }
 
 void print_process_statistics(Printer& out, const Thread& thread) {
-  print_statistics(out, thread, cpu_time_of(*thread.process), thread.process->born);
+  print_statistics(out, thread, by_own_clock(cpu_time_of(*thread.process)), thread.process->born);
 }
 void print_thread_statistics(Printer& out, const Thread& thread) {
-  print_statistics(out, thread, cpu_time_of(thread), thread.born);
+  print_statistics(out, thread, by_own_clock(cpu_time_of(thread)), thread.born);
 }
 
 // glibc reads this to find the main thread's stack.

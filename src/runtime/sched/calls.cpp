@@ -177,7 +177,7 @@ const SyscallEntry* entry_of_call(const Thread& thread) {
   } else {
     // Even a free call comes after its instructions.
     if (const SyscallEntry* entry = entry_of_call(thread); entry && entry->kind == CallKind::kSelfCharging)
-      pay_until(time_reached(thread));
+      pay_for_instructions();
     call_handler(thread);
   }
   if (this_host().is_counted) note_counted_call(this_host().spin, thread.price);
@@ -233,7 +233,7 @@ void pause_in_loop(Thread& thread) {
     ++thread.pauses;
   } else {
     charge_fruitless_call(Intent::kWaiting);
-    yield_while_waiting();
+    if (!keeps_turn_by_niceness(thread)) yield_while_waiting();
   }
   thread.last_pause = now();
 }
@@ -263,6 +263,7 @@ void identify_cpu(Thread& thread) {
 
 [[gnu::noinline]] void return_to_guest(long interrupted_call) {
   Thread& thread = this_thread();
+  if (thread.order.waits_in_sequence) abort_sequence_if_due(thread);
   while (thread.attention || interrupted_call != kNoCall) {
     // Not before the signal that has interrupted the call is taken, or another thread might take it.
     if (interrupted_call == kNoCall && std::exchange(thread.gives_way, false)) yield_thread();

@@ -120,6 +120,8 @@ void Cores::change_load(One& core, const Thread& changed, int change) {
 
 void Cores::join(Thread& thread, uint32_t core) {
   change_load(cores_[core], thread, 1);
+  for (Thread& other : cores_[core].threads) disturb_sequence(other);
+  if (!cores_[core].threads.empty()) disturb_sequence(thread);
   cores_[core].threads.push_back(thread);
   if (std::exchange(thread.core, core) != core) thread.has_moved = thread.attention = true;
 }

@@ -115,7 +115,7 @@ void pay_if_due(Thread& thread) {
     if (start_up.credit <= 0) end_start_up(thread);
     return;
   }
-  if (time_reached(thread) < deadline_of(thread) || is_in_restartable_sequence(thread)) return;
+  if (time_reached(thread) < deadline_of(thread) || may_not_wait(thread)) return;
   if (thread.uses_sockets && !host.core.runnable.empty() &&
       thread.stops.add_and_find(hash_of(thread.registers)))
     thread.idleness = CallMeter::kIdle;
@@ -128,8 +128,10 @@ void pay_if_due(Thread& thread) {
 
 void pay_in_code(Thread& thread) {
   thread.order.waits_in_code = true;
+  thread.order.waits_in_sequence = is_in_restartable_sequence(thread);
   pay_until(time_reached(thread));
   thread.order.waits_in_code = false;
+  thread.order.waits_in_sequence &= thread.attention;
 }
 
 Price price_of_call(uint64_t number) {

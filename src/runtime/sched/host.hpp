@@ -107,6 +107,7 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
     bool is_in_vain = false;  // the loop that timed it goes on
   } timed;                    // its last computation
   uint32_t pauses = 0;        // since its last call of any kind
+  int32_t yield_credit = 0;   // see keeps_turn_by_niceness
   VirtualTime last_pause = kNever;
   Tracing steps;
 
@@ -199,8 +200,8 @@ struct Process : ProcessCommon, ListNode<> {
   List<Thread, RunQueueTag> parked;   // threads that would run if the process were not stopped
   StartUp start_up;
   WaitQueue thread_exited;
-  LongDuration cpu_time{};  // of threads that have exited
-  LongDuration children_cpu_time{};
+  LongDuration cpu_time{};           // of threads that have exited
+  LongDuration children_cpu_time{};  // by the host's own clock
   Duration born = since_boot();
 
   uint32_t program = 0;     // the experiment's entry that it descends from

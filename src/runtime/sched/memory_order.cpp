@@ -70,8 +70,7 @@ bool await_order(Thread& thread, bool is_seen) {
   const VirtualTime reached = time_reached(thread);
   if (reached <= now() || thread.process->start_up.lasts) return false;
   const bool is_due = reached >= deadline_of(thread);
-  if (!(is_due || (is_seen && reached >= next_of_others())) || is_in_restartable_sequence(thread))
-    return false;
+  if (!(is_due || (is_seen && reached >= next_of_others())) || may_not_wait(thread)) return false;
   const int64_t rest = is_due ? 0 : this_host().cores->rest_of(thread);
   is_due ? pay_if_due(thread) : pay_in_code(thread);
   thread.carried = rest;

@@ -46,7 +46,8 @@ struct MemoryOrder {
     Duration period{};
     uint64_t idleness = 0;  // that each round adds
   } spin;
-  bool waits_in_code = false;  // so that it will go on with its registers as they are
+  bool waits_in_sequence = false;  // or has, and is yet to abort it: see restartable.hpp
+  bool waits_in_code = false;      // so that it will go on with its registers as they are
 };
 
 }  // namespace slowlight::runtime

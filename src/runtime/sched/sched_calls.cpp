@@ -21,7 +21,7 @@ bool is_ordinary(int policy) {
 }
 
 long sys_sched_yield() {
-  yield_while_waiting();
+  if (!keeps_turn_by_niceness(this_thread())) yield_while_waiting();
   return note_repeatable(0, 0);
 }
 
@@ -29,7 +29,7 @@ Thread& named_thread(int tid) { return tid == 0 ? this_thread() : *find_thread(t
 
 long sys_sched_getaffinity(int tid, uint32_t bytes, GuestPtr<uint64_t> guest_mask) {
   if (bytes == 0 || bytes % sizeof(uint64_t) != 0) return -EINVAL;
-  if (const long error = check_thread(tid)) return error;
+  if (check_thread(tid) != 0) return -ESRCH;
   return write_guest(guest_mask, affinity_of(named_thread(tid))) ? sizeof(uint64_t) : -EFAULT;
 }
 
@@ -41,7 +41,7 @@ long sys_sched_setaffinity(int tid, uint32_t bytes, GuestPtr<const void> guest_m
                                        : "sched_setaffinity with none of host.cores");
     return -EINVAL;
   }
-  if (const long error = check_thread(tid)) return error;
+  if (check_thread(tid) != 0) return -ESRCH;
   named_thread(tid).affinity = mask;
   if (Cores* cores = this_host().cores) cores->confine(named_thread(tid));
   return 0;

@@ -79,6 +79,9 @@ Wake sleep_with(Timer& timer, VirtualTime deadline);
 Duration cpu_time_of(const Thread& thread);
 LongDuration cpu_time_of(const Process& process);
 
+// Those are in true time, and a guest is shown them by its host's oscillator.
+LongDuration by_own_clock(LongDuration length);
+
 // Up to date, for the running thread to read.
 const LoadAverage& load_average();
 

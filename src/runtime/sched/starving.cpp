@@ -1,7 +1,5 @@
 #include "runtime/sched/starving.hpp"
 
-#include <linux/rseq.h>
-
 #include <bit>
 
 #include "runtime/cpu/operand_address.hpp"
@@ -289,12 +287,15 @@ void yield_while_waiting() {
   yield_thread();
 }
 
-bool is_in_restartable_sequence(const Thread& thread) {
-  uint64_t address = 0;
-  rseq_cs sequence;
-  return thread.restartable_sequence && read_guest(address, thread.restartable_sequence) && address != 0 &&
-         read_guest(sequence, GuestPtr<const rseq_cs>(address)) &&
-         thread.registers.rip - sequence.start_ip < sequence.post_commit_offset;
+bool keeps_turn_by_niceness(Thread& self) {
+  Host& host = this_host();
+  if (!host.has_niceness || host.cores || is_clock_held()) return false;
+  int8_t nicest = self.nice;
+  for (const Thread& rival : host.core.runnable) nicest = std::max(nicest, rival.nice);
+  self.yield_credit += weight_of_niceness(nicest);
+  if (self.yield_credit < weight_of_niceness(self.nice)) return true;
+  self.yield_credit %= weight_of_niceness(self.nice);
+  return false;
 }
 
 }  // namespace slowlight::runtime

@@ -24,6 +24,7 @@
 #include "freestanding/vector.hpp"
 #include "runtime/exec/observers.hpp"
 #include "runtime/kernel.hpp"
+#include "runtime/sched/restartable.hpp"
 
 namespace slowlight::runtime {
 
@@ -101,7 +102,7 @@ class Starving {
 // For sched_yield, and a pause that spins.
 void yield_while_waiting();
 
-// No turn may end there, since we never restart one.
-bool is_in_restartable_sequence(const Thread& thread);
+// Beside a nicer thread, one that polls yields only so often that their rounds follow their weights.
+bool keeps_turn_by_niceness(Thread& self);
 
 }  // namespace slowlight::runtime

@@ -21,6 +21,11 @@ LongDuration cpu_time_of(const Process& process) {
   return total;
 }
 
+LongDuration by_own_clock(LongDuration length) {
+  const int64_t drift_ppb = this_host().clock.drift_ppb;
+  return drift_ppb == 0 ? length : length + length * drift_ppb / HostClock::kBillion;
+}
+
 const LoadAverage& load_average() {
   Host& host = this_host();
   host.load.sample(now(), host.core.runnable.count() + 1);

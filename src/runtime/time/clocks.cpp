@@ -139,9 +139,9 @@ clockid_t pinned_clock(clockid_t clock) {
 [[gnu::noinline]] std::optional<LongDuration> read_cpu_clock(clockid_t clock) {
   clock = pinned_clock(clock);
   if (clock & kPerThread) {
-    if (const Thread* thread = find_thread(owner_of(clock))) return cpu_time_of(*thread);
+    if (const Thread* thread = find_thread(owner_of(clock))) return by_own_clock(cpu_time_of(*thread));
   } else if (const Process* process = find_process(owner_of(clock))) {
-    return cpu_time_of(*process);
+    return by_own_clock(cpu_time_of(*process));
   }
   return std::nullopt;
 }

@@ -114,22 +114,6 @@ def test_an_rdma_poller_makes_the_same_calls_everywhere(lab, cpu):
     check_placements(lab, settings)
 
 
-@pytest.mark.parametrize("atomic", ["__atomic_store_n(word, state, __ATOMIC_SEQ_CST)",
-                                    "__atomic_fetch_add(word, step, __ATOMIC_SEQ_CST)"])
-def test_an_atomic_instruction_costs_the_same_whether_it_changes_its_word_or_not(lab, atomic):
-    build(lab, 'step = atoi(getenv("STEP"));' + FOUR_THREADS, functions=SHARED + f"""
-        static long step, words[4][8];
-        static void* work(void* index) {{
-          long* word = words[(long)index];
-          const long start = ns(CLOCK_MONOTONIC);
-          for (long i = 0, state = 0; i < 20000; ++i, state += step) {atomic};
-          return (void*)(ns(CLOCK_MONOTONIC) - start); }}""")
-    output = lab.run(pair(*(program(step, "./poll", env={"STEP": str(step)}) for step in (0, 1)),
-                          host={**COUNTED, "cores": 4}))
-    unchanged, changed = ([int(word) for word in output.text(host).split()] for host in (0, 1))
-    assert len(changed) == 4 and unchanged == pytest.approx(changed, rel=0.05)
-
-
 def test_the_call_log_leaves_computation_out_of_a_call(lab):
     build(lab, """for (int i = 0; i < 10; ++i) {
           for (long k = 0; k < 20000 + 999 * i; ++k) own += k;

@@ -137,3 +137,18 @@ def test_a_tx_delay_does_not_cap_the_rate(lab, stack, delay):
                           host={"stack": stack, "tx_delay": delay},
                           measure={"goodput": 1, "goodput_by": "pair", "interval": "1ms"}))
     assert max(float(row["gbps"]) for row in output.table("goodput.csv")) > 97
+
+
+@pytest.mark.parametrize("cores", [1, 2])
+@pytest.mark.parametrize("ppm", [-100_000, 100_000])
+def test_cpu_times_follow_the_hosts_clock(lab, cores, ppm):
+    output = lab.run(pair(python(0, """
+        import time
+        time.sleep(2)
+        print(open("/proc/stat").read().split()[1])
+        began, used = time.monotonic_ns(), time.process_time_ns()
+        while time.monotonic_ns() < began + 100_000:
+            pass
+        print(time.process_time_ns() - used)
+        """), host={"clock_drift": f"{ppm}ppm", "cores": cores}))
+    assert numbers(output, 0) == [[0], [pytest.approx(100_000, abs=100)]]

@@ -3,10 +3,11 @@ import random
 import subprocess
 
 import pytest
+import yaml
 
 from differing_hosts import MS, STACKS, numbers, pair
 from execution.test_drawn_threads import SEEDS
-from harness import GUESTS, fat_tree, program, slowlight
+from harness import GUESTS, ROOT, experiment, fat_tree, program, slowlight
 from linux_hosts import python, shell
 
 from .test_pauses_and_crashes import CPUS, GUEST, drops, fault, to_sink
@@ -225,3 +226,10 @@ def test_a_paused_player_is_not_blamed_for_its_starts(lab, begin):
     output = lab.run(pair(program("all", GUESTS / "transport", "{index}", "{flows}", start="10ns"), stop="2s",
                           traffic={"file": "step.goal"}, faults=fault(0, "pause", at=begin, until="2s")))
     assert output.summary["jobs"][0]["completion_ns"] is None
+
+
+def test_the_manuals_example_runs_on_many_hosts(lab):
+    example = (ROOT / "docs/host-faults.md").read_text().split("```yaml")[1].split("```")[0]
+    settings = experiment(program("all", "sleep", "0.01"), topology=fat_tree(1, 8, 8),
+                          **yaml.safe_load(example))
+    assert lab.run(settings).summary["reason"] == "every program exited"
