@@ -98,7 +98,7 @@ int run_job(const std::vector<std::string>& hosts, char* const* command) {
   // The first waits for each host to come once. One that comes back from a crash knows so by this file.
   const std::string mark = ".mpi-" + std::to_string(port());
   if (const std::optional<int> tie = greet(hosts.front(), name.data(), std::filesystem::exists(mark))) {
-    std::ofstream{mark};
+    std::ofstream(mark).close();
     follow(prepare(), *tie);
   }
   std::filesystem::remove(mark);

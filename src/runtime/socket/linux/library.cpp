@@ -224,11 +224,10 @@ long Library::call_for_guest(long number, const CallWords& words, OwnMemory own,
       skip_to_deadline();
     } else if (call.thread->owed > Duration{}) {
       pay_until(time_reached(*call.thread));
-    } else if (call.polls && !call.interrupted && call.thread->attention && is_interrupted(*call.thread)) {
-      interrupt(call);
     } else if (call.wants_memory || call.polls) {
+      if (call.polls && call.thread->attention && is_interrupted(*call.thread)) interrupt(call);
       call.wants_memory = call.polls = false;
-      run_after(&library_kernel::resume);
+      if (!call.done) run_after(&library_kernel::resume);
     } else if (call.interrupted) {  // it is in a wait that no signal ends
       sleep_with(call.thread->timeout, kNever);
     } else if (block_thread() == Wake::kSignal) {
