@@ -42,7 +42,7 @@ That player gives each flow that piles up a connection of its own. Six then shar
 
 Ten bugs had one cause: whatever nobody had listed went on in a pause, or outlived a crash.
 
-**A pause now holds every timer** that is not marked as going on. The marked ones are the cards', the job's, the faults' own, and those that only make a thread runnable.
+**A pause now holds every timer** that is not marked as going on. The marked ones are the cards', the job's, the faults' own, and programs' timers and timeouts, which only make a thread runnable.
 A timer is held when it comes due, and not when it is armed. So those of one pause fire in the order of their times, and a handler can still read when its timer is due.
 The fear that handlers would not bear being late was nearly groundless: only the launch of programs compares its time with the clock, and it goes on.
 

@@ -2,7 +2,8 @@
 // An intrusive pairing heap: arming allocates nothing and takes constant time, which suits timeouts that are
 // nearly always cancelled.
 //
-// A pause of the host *holds* the timers that come due in it. They fire at its end, in their order.
+// A pause of the host *holds* the timers that come due in it. They fire at its end, in their order, after
+// those that were armed for that very instant.
 #pragma once
 
 #include <cstdint>
@@ -21,7 +22,7 @@ class Timer {
   // The timer is no longer armed, and may be armed again or destroyed.
   using Callback = void (*)(void* context, VirtualTime now);
 
-  // Only the network card and the emulator itself go on.
+  // The card and the emulator itself go on, and so do programs' clocks, whose timers only wake threads.
   enum class InPause : bool { kIsHeld, kGoesOn };
 
   Timer(Callback callback, void* context, InPause in_pause = InPause::kIsHeld)

@@ -152,8 +152,7 @@ void await_order_at_breakpoint(Thread& thread) {
   const pieces::Step step = pieces::step_at(place);
   debug::report(DebugEvent::Kind::kShowBreakpoints);
   const bool is_int3 = *static_cast<const uint8_t*>(pointer_to(place)) == 0xcc;
-  if (is_int3 && !MemoryOrder::before_step(thread, {step.effect, place + step.length, true}))
-    return_to_guest();
+  if (is_int3 && await_order(thread, NextStep{step.effect, place + step.length, true})) return_to_guest();
   ++thread.registers.rip;
 }
 

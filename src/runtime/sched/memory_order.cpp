@@ -3,12 +3,25 @@
 #include <algorithm>
 
 #include "runtime/cpu/operand_address.hpp"
+#include "runtime/exec/joint_skipper.hpp"
+#include "runtime/exec/spin_watch.hpp"
 #include "runtime/memory/address_space.hpp"
 #include "runtime/sched/counting.hpp"
 #include "runtime/sched/scheduler.hpp"
 
 namespace slowlight::runtime {
 namespace {
+
+// Compilers aim their fences there.
+bool is_at_top_of_stack(const Registers& registers, uint64_t address) {
+  constexpr uint64_t kBytes = 128;  // on either side of the stack pointer
+  return address + kBytes - registers.rsp <= 2 * kBytes;
+}
+
+// A proof would skip the deadlines at which it slips.
+bool is_proving_beside_others(const Thread& thread) {
+  return thread.skipper && thread.skipper->is_on() && !this_core().runnable.empty();
+}
 
 bool has_shared_part(Region place) {
   const std::span<const Mapping> all = current.space->mappings();
@@ -72,18 +85,39 @@ bool await_order(Thread& thread, bool is_seen) {
   const bool is_due = reached >= deadline_of(thread);
   if (!(is_due || (is_seen && reached >= next_of_others())) || may_not_wait(thread)) return false;
   const int64_t rest = is_due ? 0 : this_host().cores->rest_of(thread);
+  thread.order.samples |= is_due && !this_core().runnable.empty();
   is_due ? pay_if_due(thread) : pay_in_code(thread);
   thread.carried = rest;
   if (rest != 0) thread.carried %= weight_of_niceness(thread.nice);  // which may have changed
   return true;
 }
 
+bool await_order(Thread& thread, const NextStep& step) {
+  return step.effect.accesses_memory && await_order(thread, is_seen(thread, step));
+}
+
 bool MemoryOrder::is_on() { return current.space->is_ordered(); }
 
-bool MemoryOrder::wants_steps() { return !this_host().port->config.runs_ahead; }
+bool MemoryOrder::wants_steps() const { return samples || !this_host().port->config.runs_ahead; }
 
 bool MemoryOrder::before_step(Thread& thread, const NextStep& step) {
-  return !step.effect.accesses_memory || !await_order(thread, is_seen(thread, step));
+  if (await_order(thread, step)) return false;
+  interrupt();
+  if (!step.effect.is_atomic || !(samples || is_proving_beside_others(thread))) return true;
+  atomic_place = operand_reach(step.effect, step.effect.operands[0], step.next_rip, thread.registers);
+  if (is_at_top_of_stack(thread.registers, atomic_place.offset)) interrupt();
+  hash_before = hash_at(atomic_place);
+  return true;
+}
+
+void MemoryOrder::after_step(Thread& thread) {
+  const bool was_sampled = std::exchange(samples, false);
+  const Region place = std::exchange(atomic_place, {});
+  if (place.bytes == 0 || hash_at(place) != hash_before) return;
+  if (is_proving_beside_others(thread)) thread.skipper->interrupt();
+  if (!was_sampled) return;
+  owe_instructions(thread, 1);
+  if (spin.from != kNever) spin.from += this_host().cores->stretch(thread, this_host().instruction_cost);
 }
 
 }  // namespace slowlight::runtime

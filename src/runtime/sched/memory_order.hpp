@@ -14,6 +14,7 @@
 #pragma once
 
 #include "base/time.hpp"
+#include "contract/abi.hpp"
 #include "runtime/exec/observers.hpp"
 
 namespace slowlight::runtime {
@@ -32,13 +33,25 @@ bool await_order(Thread& thread, bool is_seen);
 // Before it goes on in translated code: leaves out the rounds of a spin that has been foreseen.
 void skip_foreseen_rounds(Thread& thread);
 
+// Before a step. True if the thread has had to wait.
+bool await_order(Thread& thread, const NextStep& step);
+
 // One thread's Observer.
+//
+// Exact times would let a waiter's tries meet a lock's holder at the same place for ever. So where a thread
+// meets its deadline at an access, that instruction is *sampled*: if it is atomic and changes nothing, the
+// thread *slips* by one instruction. That is one in some thousands at most. A look ahead need not foresee it,
+// since it only makes accesses later.
 struct MemoryOrder {
   static bool is_on();
-  static bool wants_steps();
-  static bool before_step(Thread& thread, const NextStep& step);
-  static void after_step(Thread&) {}
-  static void interrupt() {}
+  bool wants_steps() const;
+  bool before_step(Thread& thread, const NextStep& step);
+  void after_step(Thread& thread);
+  void interrupt() { atomic_place = {}; }
+
+  bool samples = false;             // its next step
+  contract::Region atomic_place{};  // of the present one, if that is watched
+  uint64_t hash_before = 0;
 
   // Up to Foresight::free_until.
   struct Spin {

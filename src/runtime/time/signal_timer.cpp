@@ -159,7 +159,7 @@ void SignalTimer::arm() {
 void SignalTimer::expire(VirtualTime) {
   const Host& host = this_host();
   if (host.faults && host.faults->is_pausing() && kind_of_clock(clock) == ClockKind::kCpuTime)
-    return timers().arm(timer, now() + Duration{1});  // this is the pause's very end
+    return timers().arm(timer, host.devices[0].nic.awake_from(now()) + Duration{1});
   const std::optional<LongDuration> shown = reading();
   if (shown && expiry && *shown >= std::max(*expiry, next_tick)) {
     if (kind_of_clock(clock) == ClockKind::kCpuTime) next_tick = (*shown / kCpuClockTick + 1) * kCpuClockTick;

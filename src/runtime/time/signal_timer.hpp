@@ -27,7 +27,7 @@ struct SignalTimer : ListNode<> {
   LongDuration next_tick{};  // of a CPU-time clock: it does not expire again before that
   bool rests = false;        // that clock stood still at the last look
   int overrun = 0;           // of the signal that was taken last
-  Timer timer = Timer::calling<&SignalTimer::expire>(this);
+  Timer timer = Timer::calling<&SignalTimer::expire>(this, Timer::InPause::kGoesOn);
 };
 
 // One of its threads has woken.

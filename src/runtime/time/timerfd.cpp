@@ -64,7 +64,7 @@ class TimerFile final : public File {
 
   void on_expiry(VirtualTime) { notify(POLLIN); }
 
-  Timer timer_ = Timer::calling<&TimerFile::on_expiry>(this);
+  Timer timer_ = Timer::calling<&TimerFile::on_expiry>(this, Timer::InPause::kGoesOn);
   Expiry expiry_;  // the first that has not been read
   LongDuration interval_{};
   clockid_t clock_;

@@ -6,7 +6,7 @@ from harness import program
 
 from .test_any_placement import COUNTED, FOUR_THREADS, check_placements
 from .test_drawn_threads import BY_STEPS, SHARED
-from .test_skipped_polling import build
+from .test_skipped_polling import EVERY_ROUND, build
 
 
 @pytest.mark.parametrize("atomic", ["__atomic_store_n(word, state, __ATOMIC_SEQ_CST)",
@@ -119,3 +119,40 @@ def test_no_negative_id_has_an_affinity(lab):
     build(lab, """sched_getaffinity(-1, 8, &wide), printf("%m; ");
         wide = 1, sched_setaffinity(-1, 8, &wide), printf("%m");""")
     assert lab.run(pair(program(0, "./poll"))).text(0) == "No such process; No such process"
+
+
+@pytest.mark.parametrize("length", range(4))
+def test_a_waiter_that_never_pauses_does_not_keep_step_with_a_locks_holder(lab, length):
+    build(lab, """for (int phase = 0; phase < 8; ++phase) {
+          pthread_t worker;
+          rang = 0, pthread_create(&worker, 0, work, 0), usleep(5);
+          for (volatile int i = 0; i < 200 + phase; ++i);
+          start = ns(CLOCK_MONOTONIC), take(), rang = 1, spin = 0;
+          printf("%ld ", ns(CLOCK_MONOTONIC) - start), pthread_join(worker, 0);
+        }""", functions=SHARED + f"""
+        static void take(void) {{ while (__atomic_exchange_n(&spin, 1, __ATOMIC_ACQUIRE)); }}
+        static void* work(void* unused) {{
+          for (int i = 0; i < 50000; ++i) {{
+            take();
+            if (rang) break;
+            asm volatile(".rept {length + 3}; nop; .endr");
+            spin = 0;
+          }}
+          spin = 0; }}""")
+    settings = pair(program(0, "./poll"), host={**COUNTED, "cores": 2})
+    output = check_placements(lab, settings)
+    assert max(map(int, output.text(0).split())) < 20_000
+    assert lab.run(settings, env=BY_STEPS).digest == output.digest
+
+
+def test_a_lock_that_stays_taken_beside_a_loop_that_is_skipped_gives_the_same_times(lab):
+    build(lab, """pthread_t waiter;
+        spin = 1, pthread_create(&waiter, 0, work, 0);
+        for (start = ns(CLOCK_MONOTONIC); ns(CLOCK_MONOTONIC) < start + 100000;);
+        spin = 0, pthread_join(waiter, (void**)&wide), printf("%ld", wide);""", functions=SHARED + """
+        static void* work(void* unused) {
+          long tries = 0;
+          while (__atomic_exchange_n(&spin, 1, __ATOMIC_ACQUIRE)) ++tries;
+          return (void*)tries; }""")
+    settings = pair(program(0, "./poll"), host={**COUNTED, "cores": 2})
+    assert lab.run(settings).text(0) == lab.run(settings, env=EVERY_ROUND).text(0) != ""

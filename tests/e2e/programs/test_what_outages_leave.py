@@ -233,3 +233,20 @@ def test_the_manuals_example_runs_on_many_hosts(lab):
     settings = experiment(program("all", "sleep", "0.01"), topology=fat_tree(1, 8, 8),
                           **yaml.safe_load(example))
     assert lab.run(settings).summary["reason"] == "every program exited"
+
+
+def test_a_programs_timers_and_timeouts_keep_their_order_in_a_pause(lab):
+    build(lab, r"""#include <poll.h>
+        #include <signal.h>
+        static void note(int signal, siginfo_t* info) { printf("%d ", info->si_value.sival_int); }
+        static void signal_at(int ms) {
+          timer_t timer;
+          timer_create(CLOCK_MONOTONIC, &(struct sigevent){{ms}, SIGRTMIN, SIGEV_SIGNAL}, &timer);
+          timer_settime(timer, TIMER_ABSTIME, &(struct itimerspec){{0}, {1000, ms * 1000000}}, 0);
+        }
+        int main(void) {
+          sigaction(SIGRTMIN, &(struct sigaction){.sa_sigaction = note, .sa_flags = SA_SIGINFO}, 0);
+          signal_at(2), signal_at(5), printf("%d", poll(0, 0, 3));
+        }""")
+    output = lab.run(pair(program(0, "./node"), faults=fault(0, "pause", at="1ms", until="5ms")))
+    assert output.text(0) == "2 5 -1"
