@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstdio>
 #include <utility>
 
@@ -40,11 +41,19 @@ Messages::Messages(const Settings& settings, uint32_t bytes)
       window(window_for(settings, bytes)),
       untouched(map_zeros(bytes)) {}
 
-// Beside a window, it has room for a message that waits for its receive, and for an end that none fits.
-std::span<char> Messages::take_ring() {
-  if (spare_rings.empty()) return map_zeros(size_t{window + 2} * bytes);
-  const std::span<char> ring = spare_rings.back();
-  spare_rings.pop_back();
+// A flow that has its ring to itself needs no more than its bytes. Sizes are few, so that rings are used
+// again.
+uint64_t Messages::ring_bytes_for(const Flow& flow) const {
+  return has_own_connection(flow)
+             ? std::min(std::bit_ceil(std::max<uint64_t>(flow.bytes, 4096)), ring_bytes())
+             : ring_bytes();
+}
+
+std::span<char> Messages::take_ring(uint64_t size) {
+  std::vector<std::span<char>>& spare = spare_rings[size];
+  if (spare.empty()) return map_zeros(size);
+  const std::span<char> ring = spare.back();
+  spare.pop_back();
   return ring;
 }
 
@@ -61,21 +70,22 @@ Connection::~Connection() {
   must_succeed(ibv_destroy_qp(pair_), "ibv_destroy_qp");
 }
 
-void Connection::need_memory() {
+void Connection::need_memory(uint64_t bytes) {
   if (!messages_.are_fresh || !ring_.empty()) return;
-  ring_ = messages_.take_ring();
+  ring_ = messages_.take_ring(bytes);
   ring_registration_ = device_.register_memory(ring_, ends_.number);
 }
 
 void Connection::release_memory() {
   if (ring_.empty()) return;
   must_succeed(ibv_dereg_mr(ring_registration_), "ibv_dereg_mr");
-  messages_.spare_rings.push_back(std::exchange(ring_, {}));
+  messages_.spare_rings[ring_.size()].push_back(ring_);
+  ring_ = {};
 }
 
 Connection::Message Connection::next_message(Cursor& cursor, const Flow& flow) const {
   const uint32_t bytes = std::min<uint64_t>(flow.bytes - cursor.done, messages_.bytes);
-  const uint64_t size = std::max<uint64_t>(ring_.size(), 1), left = size - cursor.in_ring % size;
+  const uint64_t size = ring_.empty() ? 1 : messages_.ring_bytes(), left = size - cursor.in_ring % size;
   const uint64_t start = ring_.empty() ? 0 : cursor.in_ring + (bytes <= left ? 0 : left);
   const Message message{start % size, bytes, static_cast<uint32_t>(cursor.done / messages_.bytes),
                         cursor.done + bytes == flow.bytes};
@@ -88,7 +98,7 @@ bool Connection::is_signaled(const Message& message) const {
 }
 
 void Connection::send(const Flow& flow) {
-  need_memory();
+  need_memory(messages_.ring_bytes());
   unposted_.push_back(flow);
   unacknowledged_.push_back(flow);
   post_window();
@@ -135,7 +145,7 @@ void Connection::post_write() {
 // Small messages can come faster than their receives are replaced.
 void Connection::expect(const Flow& flow) {
   constexpr uint64_t kCoveredBytes = 1 << 20, kReceivesMin = 8;
-  need_memory();
+  need_memory(messages_.ring_bytes_for(flow));
   if (has_own_connection(flow)) only_flow_ = flow.id;
   const uint64_t each = messages_.are_fresh ? std::min<uint64_t>(flow.bytes, messages_.bytes) : flow.bytes;
   receives_expected_ += (flow.bytes + each - 1) / each;
@@ -202,7 +212,7 @@ bool Connection::check_next(const Flow& flow) {
   if (!payload_matches(payload_key(flow.id, message.index), &ring_[message.offset], message.bytes))
     doubt_ = {flow.id, message.index, completed_.in_ring - message.bytes};
   const uint64_t next_end = completed_.in_ring + 2 * uint64_t{messages_.bytes};
-  if (doubt_ && next_end > doubt_->in_ring + ring_.size()) doubt_.reset();
+  if (doubt_ && next_end > doubt_->in_ring + messages_.ring_bytes()) doubt_.reset();
   return message.is_last;
 }
 

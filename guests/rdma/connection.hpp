@@ -10,6 +10,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <vector>
 
 #include "common/flow_player.hpp"
@@ -26,13 +27,16 @@ struct Messages {
   static uint32_t untouched_key(uint32_t group) { return group == 0 ? kLowestKey : (1 << 24) - group; }
 
   uint64_t window_bytes() const { return uint64_t{window} * bytes; }
-  std::span<char> take_ring();
+  // Beside a window, a ring has room for a message that waits for its receive, and for an end that none fits.
+  uint64_t ring_bytes() const { return uint64_t{window + 2} * bytes; }
+  uint64_t ring_bytes_for(const Flow& flow) const;
+  std::span<char> take_ring(uint64_t size);
 
   const bool are_fresh;
   const uint32_t bytes;
   const uint32_t window;  // how many of that size an empty path may hold
   const std::span<char> untouched;
-  std::vector<std::span<char>> spare_rings;
+  std::map<uint64_t, std::vector<std::span<char>>> spare_rings;
 };
 
 // A short reply must not wait behind a long one.
@@ -95,7 +99,7 @@ class Connection {
 
   Message next_message(Cursor& cursor, const Flow& flow) const;
   bool is_signaled(const Message& message) const;
-  void need_memory();
+  void need_memory(uint64_t bytes);
   bool can_post(uint64_t bytes_max) const;
   void post_write();
   void post_window();

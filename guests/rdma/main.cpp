@@ -30,8 +30,8 @@ constexpr int kLingeringTimeouts = 16;
 constexpr Nanos kAhead = 200'000;
 
 // A flow that finds no queue pair waits for a timeout, and a host may stand still at any time. So a receiver
-// is ready for so many flows beyond those, however far off they are. With fresh bytes each takes megabytes.
-constexpr uint32_t kReceiversAhead = 1024, kFreshReceiversAhead = 4;
+// is ready for further flows, however far off they are: for as many as fit in so much memory.
+constexpr uint64_t kReadyBytesMax = 32 << 20, kReceiverBytesMin = 8 << 10;
 
 // The list leaves it out if hosts have one NIC, whose addresses count up.
 uint32_t source_address(const Flow& flow) {
@@ -58,8 +58,7 @@ class RdmaPlayer {
     epoll_event event{EPOLLIN, {.ptr = nullptr}};
     if (const int starts = player_.starts_descriptor(); starts >= 0)
       must(epoll_ctl(epoll_, EPOLL_CTL_ADD, starts, &event), "epoll_ctl");
-    for (uint32_t i = 0; i < (settings.fresh_payload ? kFreshReceiversAhead : kReceiversAhead); ++i)
-      expect_next();
+    while (expect_next()) continue;
     prepare(player_.list().first_start(), 0);  // start-up is free until the clock is read
   }
 
@@ -177,15 +176,27 @@ class RdmaPlayer {
     return has_posted;
   }
 
-  void expect_next() {
+  uint64_t receiver_bytes(const Flow& flow) const {
+    return std::max(messages_.are_fresh ? messages_.ring_bytes_for(flow) : 0, kReceiverBytesMin);
+  }
+
+  // Returns whether there was room, and a flow.
+  bool expect_next() {
+    if (ready_bytes_ >= kReadyBytesMax) return false;
     std::optional<Flow> flow = unexpected_.next();
     while (flow && flow->dst != host_) flow = unexpected_.next();
-    if (flow) connection_for(*flow, false).expect(*flow);
+    if (!flow) return false;
+    connection_for(*flow, false).expect(*flow);
+    ready_bytes_ += receiver_bytes(*flow);
+    return true;
   }
 
   void prepare_next(Nanos now) {
     const Flow flow = *std::exchange(foreseen_, later_.next());
-    if (flow.dst == host_) expect_next();
+    if (flow.dst == host_) {
+      ready_bytes_ -= receiver_bytes(flow);
+      if (expect_next()) expect_next();  // but no long row, for which other flows would wait
+    }
     if (flow.src == host_) connection_for(flow, true);
     dismiss_receivers(now);
   }
@@ -280,6 +291,7 @@ class RdmaPlayer {
   std::optional<Flow> foreseen_;                  // the first that is not needed soon
   FlowList::Cursor later_ = player_.list().begin();
   FlowList::Cursor unexpected_ = later_;  // behind the last that has its receiver
+  uint64_t ready_bytes_ = 0;              // of the receivers between the two
   std::array<std::unique_ptr<Device>, kNicsMax> devices_;
   std::vector<Device*> in_use_;
   std::unordered_map<End, Connection> connections_;

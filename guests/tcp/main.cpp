@@ -18,6 +18,7 @@
 
 #include "common/addresses.hpp"
 #include "common/reports.hpp"
+#include "tcp/far_flows.hpp"
 #include "tcp/peer.hpp"
 #include "tcp/sockets.hpp"
 #include "tcp/stream.hpp"
@@ -42,11 +43,6 @@ constexpr uint32_t kExtrasAtOnce = 64, kFlowsPerExtra = 8;
 // they are idle.
 constexpr uint32_t kOpenMax = 16'384, kOrderlyClosesMax = 8192;
 
-// A host may stand still at any time. So unless --ahead is given, connections are also open for so many flows
-// beyond those that start soon, however far off they are. They are opened once the peers have had time to
-// start.
-constexpr uint32_t kFlowsAhead = 64;
-
 // Before a host's first flow, so many are opened between two looks for events.
 constexpr int kIdleRow = 16;
 
@@ -55,13 +51,8 @@ void leave_unfinished(uint32_t flow) { fprintf(stderr, "tcp: flow %u was broken 
 
 class TcpPlayer {
  public:
-  TcpPlayer(const Settings& settings, bool per_flow, Nanos ahead, uint32_t flows_ahead)
-      : settings_(settings),
-        per_flow_(per_flow),
-        ahead_(ahead),
-        flows_ahead_(flows_ahead),
-        player_(settings),
-        io_(settings, player_) {
+  TcpPlayer(const Settings& settings, bool per_flow, Nanos ahead, bool looks_far)
+      : settings_(settings), per_flow_(per_flow), ahead_(ahead), player_(settings), io_(settings, player_) {
     const sockaddr_in address = own_address(settings, player_);
     set_option(listener_, SOL_SOCKET, SO_REUSEADDR, 1);
     must(bind(listener_, reinterpret_cast<const sockaddr*>(&address), sizeof address), "bind");
@@ -73,12 +64,13 @@ class TcpPlayer {
       count(*flow, peers_[way_of(*flow)]);
     first_start_ = player_.list().first_start();
     if (!per_flow) foreseen_ = later_.next_from(settings.index);
+    if (!per_flow && looks_far) far_.begin(player_.list());
   }
 
   void run() {
     std::array<epoll_event, 16> events;
     Nanos now = clock_now(), each = 0;  // what it takes to open one, once that is known
-    far_from_ = now + kBriefTrips * settings_.longest_round_trip();
+    far_.draw_next(now + kBriefTrips * settings_.longest_round_trip());  // the peers have started by then
     while (!player_.all_finished()) {
       if (now >= look_at_) look_ahead(now);
       while (Flow* flow = player_.take_due(now)) start(*flow, now);
@@ -219,35 +211,39 @@ class TcpPlayer {
         look_at_ = std::min(look_at_, flow.start - ahead_);
         break;
       }
-      if (far_count_ == 0) foresee_next();
-      --far_count_;
-      expect(flow, peers_[way_of(flow)], now);
+      Peer& peer = peers_[way_of(flow)];
+      peer.foresee(flow);
+      settle_early(peer, now);
+      ask_to_top_up(peer);
+      if (far_.pass()) look_far(now);
     }
-    if (!foreseen_) return;
-    if (now < far_from_) return void(look_at_ = std::min(look_at_, far_from_));
-    while (far_count_ < flows_ahead_) {
-      Peer* peer = foresee_next();
-      if (peer == nullptr) return;
-      ask_to_top_up(*peer);
+    if (now >= far_.next_at()) {
+      while (far_.has_room() && !look_far(now)) continue;
+      far_.draw_next(now);
     }
+    look_at_ = std::min(look_at_, far_.next_at());
   }
 
-  // Null at the list's end.
-  Peer* foresee_next() {
-    const std::optional<Flow> flow = unforeseen_.next_from(settings_.index);
-    if (!flow) return nullptr;
+  // At one more flow. Returns whether that has taken a connection.
+  bool look_far(Nanos now) {
+    const std::optional<Flow> flow = far_.take();
+    if (!flow) return false;
     Peer& peer = peers_[way_of(*flow)];
-    peer.foresee(*flow);
-    ++far_count_;
-    return &peer;
+    if (!flow->waits) peer.far_crowd.add(flow->start, peer.brief);
+    if (flow->start - ahead_ <= now || peer.open >= std::clamp(peer.far_crowd.most, 1U, kOpenMax))
+      return false;
+    connect_to(peer, now);
+    peer.early.splice(peer.early.begin(), peer.opening, peer.opening.begin());
+    streams_[peer.early.front()].is_early = true;
+    return true;
   }
 
   // A handshake from long before may have met a fault, and would be tried again only after a second.
-  void expect(const Flow& flow, Peer& peer, Nanos now) {
-    if (!flow.waits) --peer.far, ++peer.expected;
-    const bool is_stale = peer.spare.empty() && !peer.opening.empty() &&
-                          streams_[peer.opening.front()].opened_at + ahead_ < now;
-    is_stale ? connect_to(peer, now) : ask_to_top_up(peer);
+  void settle_early(Peer& peer, Nanos now) {
+    for (; !peer.early.empty() && overdue_at(peer, peer.early.back()) <= now; --peer.open)
+      close(std::exchange(take_last(peer.early).fd, -1));
+    for (const int fd : peer.early) streams_[fd].is_early = false;
+    peer.opening.splice(peer.opening.begin(), peer.early);
   }
 
   void connect_to(Peer& peer, Nanos now) {
@@ -296,7 +292,7 @@ class TcpPlayer {
     if (stream.flow != nullptr) return io_.write(stream);
     if (!was_busy && !is_new) return;
     Peer& peer = peers_[stream.way];
-    if (!was_busy) peer.opening.erase(stream.place);
+    if (!was_busy) peer.handshakes(stream.is_early).erase(stream.place);
     if (!per_flow_ && !peer.queued.empty()) {
       play(*peer.queued.front(), stream);
       return peer.queued.pop_front();
@@ -322,7 +318,8 @@ class TcpPlayer {
   void on_broken(const Stream stream) {
     close(stream.fd);
     Peer& peer = peers_[stream.way];
-    if (stream.flow == nullptr) (stream.connected ? peer.spare : peer.opening).erase(stream.place);
+    if (stream.flow == nullptr)
+      (stream.connected ? peer.spare : peer.handshakes(stream.is_early)).erase(stream.place);
     use_free_port(peer);
     if (stream.moved != 0) return leave_unfinished(stream.flow->id);
     refused_.emplace(clock_now() + peer.brief, Refusal{&peer, stream.flow});
@@ -332,7 +329,6 @@ class TcpPlayer {
   const Settings& settings_;
   const bool per_flow_;
   const Nanos ahead_;
-  const uint32_t flows_ahead_;
   const int epoll_ = must(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
   const int listener_ = open_socket();
   Nanos first_start_ = 0;        // of any flow from or to this host
@@ -341,9 +337,7 @@ class TcpPlayer {
   FlowPlayer player_;
   std::optional<Flow> foreseen_;  // the first that does not start soon
   FlowList::Cursor later_ = player_.list().begin();
-  FlowList::Cursor unforeseen_ = later_;
-  uint32_t far_count_ = 0;  // foreseen, of those that do not start soon
-  Nanos far_from_ = 0;
+  FarFlows far_{settings_};
   std::unordered_map<uint64_t, Peer> peers_;  // by way_of()
   uint32_t peers_with_waits_ = 0;
   std::deque<Peer*> to_top_up_;                             // each entry may earn one connection
@@ -373,6 +367,6 @@ int main(int argc, char** argv) {
   const guest::Nanos usual =
       std::max<guest::Nanos>(1'000'000, guest::kBriefTrips * settings.longest_round_trip());
   guest::TcpPlayer(settings, per_flow != 0, ahead_us != 0 ? guest::Nanos{ahead_us} * 1000 : usual,
-                   ahead_us != 0 ? 0 : guest::kFlowsAhead)
+                   ahead_us == 0)
       .run();
 }

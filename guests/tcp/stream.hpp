@@ -15,6 +15,7 @@ struct Stream {
   int fd = -1;
   bool sends = false;
   bool connected = false;
+  bool is_early = false;           // it was opened for a flow that does not start soon
   uint32_t peer = 0;               // of a sending end
   uint64_t way = 0;                // likewise: that host, with the NICs at both ends
   Flow* flow = nullptr;            // null between flows

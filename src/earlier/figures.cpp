@@ -13,7 +13,7 @@ namespace {
 class TrustingGoodput : public GoodputTable {
  public:
   explicit TrustingGoodput(const OutputContext& context)
-      : GoodputTable(context, context.experiment.measure.to) {}
+      : GoodputTable(context, {context.experiment.measure.to, 1}) {}
 
  private:
   void check_reports(VirtualTime) override {}

@@ -86,12 +86,12 @@ void PortTable::write(std::vector<PortSample> samples, VirtualTime end) {
 
 constexpr const char* kGoodputHeader = "start_ns,src,dst,protocol,src_port,dst_port,bytes,gbps";
 
-GoodputTable::GoodputTable(const OutputContext& context, VirtualTime last_report)
+GoodputTable::GoodputTable(const OutputContext& context, ReportRules rules)
     : context_(context),
       settings_(context.experiment.measure),
       folder_(context.files.folder()),
       table_(context.files, kGoodputTableName, kGoodputHeader),
-      new_bytes_(context, last_report) {
+      new_bytes_(context, rules) {
   for (const HostId host : settings_.goodput_hosts) {
     for (const LinkId link : context.topology.links_of(node_of(host)))
       lag_ = std::max(lag_, context.topology.link(link).rate.serialization(context.topology.mtu()));
@@ -137,7 +137,7 @@ void GoodputTable::write_draft_before(VirtualTime limit) {
   if (due.size(0) == 0) return;
   if (!draft_) draft_.emplace(context_.files, kGoodputDraftName, kGoodputHeader);
   due.seal();
-  NewBytes(context_, kNever, NewBytes::kDraft).settle(due, [&](const GoodputSample& sample) {
+  NewBytes(context_, {}, NewBytes::kDraft).settle(due, [&](const GoodputSample& sample) {
     add_to_row(*draft_, sample, kNever);
   });
   write_row(*draft_, kNever);

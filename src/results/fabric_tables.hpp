@@ -42,14 +42,14 @@ class PortTable : public Output {
 // those.
 class GoodputTable : public Output {
  public:
-  explicit GoodputTable(const OutputContext& context) : GoodputTable(context, kNever) {}
+  explicit GoodputTable(const OutputContext& context) : GoodputTable(context, {}) {}
   void add_epoch(const CommittedEpoch& epoch) override;
   void note_complete() override { new_bytes_.note_complete(); }
   void finish(VirtualTime end) override;
   std::optional<std::string> warning() const override;
 
  protected:
-  GoodputTable(const OutputContext& context, VirtualTime last_report);
+  GoodputTable(const OutputContext& context, ReportRules rules);
 
   virtual void check_reports(VirtualTime end) { new_bytes_.check_ends(end); }
 

@@ -42,12 +42,14 @@ std::optional<GoodputSample> NewBytes::read_row(HostId host, std::string_view ro
     return std::nullopt;
   }
   const MeasureSettings& measure = context_.experiment.measure;
-  const int64_t ns = static_cast<int64_t>(numbers[0]) - to_ns(context_.experiment.host.uptime);
+  const int64_t rest_of_step_ns = numbers[0] % rules_.step_ns == 0 ? rules_.step_ns - 1 : 0;
+  const int64_t ns =
+      static_cast<int64_t>(numbers[0]) - to_ns(context_.experiment.host.uptime) + rest_of_step_ns;
   if (ns < 0) distrust(host, "has a time before the run. Use CLOCK_MONOTONIC, in nanoseconds");
   const HostId source{static_cast<uint32_t>(numbers[1])};
   if (ns < 0 || source == host) return std::nullopt;
   const VirtualTime time = time_from_ns(std::min<int64_t>(ns, to_ns(kNever) - 1));
-  const bool counts = ns >= to_ns(measure.from) && ns < to_ns(last_);
+  const bool counts = ns >= to_ns(measure.from) && ns < to_ns(rules_.last);
   return GoodputSample{.start = counts ? measure.goodput_watch_of(host, {}).start_for_reports(time) : kNever,
                        .source = nic_of(source),
                        .destination = nic_of(host),

@@ -18,6 +18,14 @@
 
 namespace slowlight {
 
+// A row whose time is a multiple of this may hold the sum of so long.
+inline constexpr int64_t kNewBytesStepNs = 1000;
+
+struct ReportRules {
+  VirtualTime last = kNever;  // later reports count for nothing
+  int64_t step_ns = kNewBytesStepNs;
+};
+
 class NewBytes {
  public:
   // A draft has only some intervals, so it doubts no report for bytes that it cannot place.
@@ -25,9 +33,8 @@ class NewBytes {
   // the intervals before its host's newest report are known.
   enum Extent : uint8_t { kCutShort, kWhole, kDraft };
 
-  // Reports after `last` count for nothing.
-  NewBytes(const OutputContext& context, VirtualTime last, Extent extent = kCutShort)
-      : context_(context), last_(last), extent_(extent) {}
+  NewBytes(const OutputContext& context, ReportRules rules, Extent extent = kCutShort)
+      : context_(context), rules_(rules), extent_(extent) {}
 
   void note_complete() { extent_ = kWhole; }
 
@@ -58,7 +65,7 @@ class NewBytes {
   void distrust(HostId host, std::string_view reason);
 
   const OutputContext& context_;
-  VirtualTime last_;
+  ReportRules rules_;
   Extent extent_;
   std::map<HostId, Host> hosts_;  // that are measured
   std::vector<bool> is_done_;     // by flow

@@ -6,6 +6,7 @@
 #include "base/prefetch.hpp"
 #include "experiment/host_outages.hpp"
 #include "results/measurements.hpp"
+#include "results/new_bytes.hpp"
 #include "results/polling.hpp"
 #include "supervisor/backtrace.hpp"
 #include "supervisor/host_ends.hpp"
@@ -39,7 +40,7 @@ void tell_of_load_period(std::vector<Launch>& programs, const Context& context) 
 void ask_for_new_bytes(std::vector<Launch>& programs, const Context& context) {
   for (Launch& program : programs) {
     if (!program.plays_flows) continue;
-    program.env.emplace_back("SLOWLIGHT_GOODPUT_STEP_NS=1");
+    program.env.push_back(fmt::format("SLOWLIGHT_GOODPUT_STEP_NS={}", kNewBytesStepNs));
     program.env.push_back(fmt::format("SLOWLIGHT_GOODPUT_FROM_NS={}", context.traffic->clock_ns(kTimeZero)));
     program.env.push_back(fmt::format("SLOWLIGHT_GOODPUT_TO_NS={}", context.traffic->clock_ns(kNever)));
   }

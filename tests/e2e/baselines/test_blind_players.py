@@ -4,8 +4,8 @@ import random
 import pytest
 
 from baselines.test_idle_faults import PLAYERS, draw_flows, played_by
-from baselines.test_own_paths import listing
-from harness import fat_tree, program
+from baselines.test_own_paths import SWITCHES, listing
+from harness import experiment, fat_tree, program
 
 TREE = fat_tree(1, 2, 4)
 BY_HASH = """#include "slowlight_switch.h"
@@ -63,8 +63,26 @@ def test_flows_after_a_pause_find_their_connections(lab, name, paused, until_us)
     assert after == pytest.approx(plain, abs=300)
 
 
-def test_tcp_replaces_a_connection_whose_early_handshake_was_lost(lab):
-    settings = listing(lab, [(0, 1, 1000, 5000)], "tcp", topology=TREE)
-    plain, after = (times(lab.run(settings | {"faults": faults}))
+def test_tcp_replaces_the_connections_whose_early_handshakes_were_lost(lab):
+    settings = listing(lab, [(0, 1, 1000, 5000)] * 8, "tcp", topology=TREE)
+    plain, after = (sorted(map(int, times(lab.run(settings | {"faults": faults}))))
                     for faults in ([], [{"link": "h1<>tor0", "down": True, "until": "1ms"}]))
-    assert after == plain
+    assert after == pytest.approx(plain, rel=0.02)
+
+
+def test_tcps_connections_for_a_later_incast_hold_up_no_flow(lab):
+    first = [(1, 0, 1000, 100 + 5 * place) for place in range(40)]
+    later = [(src, 0, 1000, 50_000) for src in range(2, 64)] * 16
+    alone, before = (list(map(int, times(lab.run(listing(
+        lab, flows, "tcp", topology=fat_tree(1, 4, 16, rate="10Gbps"), stop="1ms")))[:40]))
+        for flows in (first, first + later))
+    assert before == pytest.approx(alone, rel=0.1)
+
+
+@pytest.mark.parametrize("payload, size", [("fresh", "20kB"), ("fresh", "1MB"), ("reused", "2kB")])
+def test_rdma_flows_to_a_paused_host_under_load_wait_for_no_timeout(lab, payload, size):
+    output = lab.run(experiment(
+        program("all", "rdma", "{index}", "{flows}"), topology=fat_tree(1, 1, 4), switch=SWITCHES["dcqcn"],
+        host={"rdma": {}}, traffic={"sizes": size, "load": 0.2, "duration": "3ms", "payload": payload},
+        faults=[{"host": 0, "pause": True, "at": "500us", "until": "2500us"}]))
+    assert max(map(int, times(output))) < 4_000_000

@@ -151,11 +151,11 @@ def test_an_rdma_receiver_leaves_once_a_later_flow_tells_of_its_senders_end(lab)
     (lab.inputs / "count.c").write_text("""#include "slowlight_law.h"
         static void on_open(const struct law_event* e) { nic_log("id", e->connection->id); }
         static const struct law law = {.open = on_open};""")
-    traffic = write_flows(lab, [f"0,1,100,{1_000_000 * flow}" for flow in range(1, 2000)])
+    traffic = write_flows(lab, [f"0,1,100,{1_000_000 * flow}" for flow in range(1, 5000)])
     output = lab.run(experiment(player("rdma"), topology=fat_tree(1, 1, 2), switch=LOSSLESS, traffic=traffic,
-                                host={"rdma": {"transport": "./count.c"}}, stop="3s"))
+                                host={"rdma": {"transport": "./count.c"}}, stop="6s"))
     rows = (output.path / "hosts/h1/nic-series.csv").read_text().splitlines()
-    assert 60 < max(float(row.split(",")[2]) for row in rows) - 1024 < 80  # ready ones; a timeout is 67 ms
+    assert 60 < max(float(row.split(",")[2]) for row in rows) - 4096 < 80  # ready ones; a timeout is 67 ms
 
 
 def test_fresh_bytes_do_not_slow_small_writes(lab):

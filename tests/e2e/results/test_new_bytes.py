@@ -1,10 +1,11 @@
 """Only a player knows which of its datagrams' bytes are new: in goodput.csv, and in the carried load."""
 import random
+import subprocess
 from collections import Counter
 
 import pytest
 
-from harness import GUESTS, experiment, fat_tree, program, slowlight
+from harness import GUESTS, ROOT, experiment, fat_tree, program, slowlight
 from linux_hosts import python
 
 HOSTS = 4
@@ -119,6 +120,18 @@ def test_a_report_after_the_window_counts_for_what_came_within_it(lab):
     output = lab.run(experiment(own, traffic={"file": "flows.csv"},
                                 measure={"goodput": 0, "to": "3ms", "interval": "1ms"}))
     assert [(row["start_ns"], row["bytes"]) for row in output.table("goodput.csv")] == [("1000000", "1000")]
+
+
+def test_a_row_may_hold_the_sum_of_a_step_that_has_several_intervals(lab):
+    (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n1,0,200000,0\n")
+    source = (ROOT / "guests/minimal.c").read_text().replace(
+        '%ld\\n", now, flow->src', '%ld\\n", now - now % hint("SLOWLIGHT_GOODPUT_STEP_NS", 0), flow->src')
+    assert "now % hint" in source
+    subprocess.run(["cc", "-O2", "-xc", "-", "-o", lab.inputs / "sums"], input=source, text=True, check=True)
+    output = lab.run(experiment(player("./sums"), traffic={"file": "flows.csv"},
+                                measure={"goodput": 0, "interval": "300ns"}))
+    assert {int(row.split(",")[0]) % 1000 for row in output.text(0, "new_bytes.csv").split()} == {0}
+    assert sum(int(row["bytes"]) for row in output.table("goodput.csv")) == pytest.approx(200_000, rel=0.001)
 
 
 SILENT_TCP = ["env", "-u", "SLOWLIGHT_LOAD_TO_NS", GUESTS / "tcp", "{index}", "{flows}", "--port", 12000]
