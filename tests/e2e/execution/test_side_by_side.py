@@ -132,11 +132,11 @@ def test_a_waiter_that_never_pauses_does_not_keep_step_with_a_locks_holder(lab, 
         }""", functions=SHARED + f"""
         static void take(void) {{ while (__atomic_exchange_n(&spin, 1, __ATOMIC_ACQUIRE)); }}
         static void* work(void* unused) {{
-          for (int i = 0; i < 50000; ++i) {{
+          for (int i = 0;;) {{
             take();
-            if (rang) break;
-            asm volatile(".rept {length + 3}; nop; .endr");
-            spin = 0;
+            if (rang || ++i == 50000) break;
+            asm volatile(".rept {length + 3}; nop; .endr" : : : "memory");
+            __atomic_store_n(&spin, 0, __ATOMIC_RELEASE);
           }}
           spin = 0; }}""")
     settings = pair(program(0, "./poll"), host={**COUNTED, "cores": 2})

@@ -114,14 +114,18 @@ def test_bad_input_is_named(lab):
 
 def test_gdb_sees_each_hit_of_two_threads_on_counted_cores(lab):
     build_poll(lab, """pthread_t other;
-        pthread_create(&other, 0, consumer, 0);
+        pthread_barrier_init(&gate, 0, 2), pthread_create(&other, 0, consumer, 0);
+        pthread_barrier_wait(&gate);
         for (int i = 0; i < 20; ++i) produce(i);
         pthread_join(other, 0);""", "-g", """
+        static pthread_barrier_t gate;
         static void produce(int item) {
           for (int k = 0; k < 2000 + item; ++k) table[0] += k; }
         static void consume(int item) {
           for (int k = 0; k < 2000 + item; ++k) table[32] += k; }
-        static void* consumer(void* unused) { for (int i = 0; i < 20; ++i) consume(i); }""")
+        static void* consumer(void* unused) {
+          pthread_barrier_wait(&gate);
+          for (int i = 0; i < 20; ++i) consume(i); }""")
     output = lab.run(experiment(program(0, "./poll"), host={"cpu": "counted", "cores": 2},
                                 trace={"arrivals": 0}))
     said = debug(output, "break produce", "break consume", *["continue"] * 41)
