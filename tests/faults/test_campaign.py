@@ -18,14 +18,14 @@ from record import rows
 from stage import PATIENT, TIMEOUT, TIMEOUT_S
 
 
-@pytest.fixture(autouse=True)
-def joins(monkeypatch):
-    """As a long run has them."""
-    monkeypatch.setenv("SLOWLIGHT_TEST_JOINS", "3")
+@pytest.fixture(params=["500", "3"], ids=["unjoined", "joined"])
+def joins(request, monkeypatch):
+    """As a short run has them, and as a long one does."""
+    monkeypatch.setenv("SLOWLIGHT_TEST_JOINS", request.param)
 
 
 @pytest.mark.parametrize("sync", ["strict", "causal"])
-def test_kills_one_after_another_and_at_once(stage, expected, sync):
+def test_kills_one_after_another_and_at_once(joins, stage, expected, sync):
     stage.run(4, "--set", f"sync={sync}")
     for ms, victims in (0.5, [0]), (1.5, [1, 2]), (2.5, [0, 1, 2, 3]):
         stage.reach(ms)
@@ -146,7 +146,7 @@ def test_the_coordinator_is_lost_again_and_again(stage, expected):
 
 
 @pytest.mark.parametrize("lost", [[], ["head"]], ids=["nothing", "output"])
-def test_every_machine_restarts_twice(stage, expected, lost):
+def test_every_machine_restarts_twice(joins, stage, expected, lost):
     stage.run(3)
     for ms in 1, 3:
         stage.reach(ms)
@@ -182,7 +182,7 @@ def test_an_abort_leaves_whole_epochs_and_can_be_resumed(stage, expected):
     stage.assert_promises_held(expected)
 
 
-def test_a_worker_s_disk_fills(stage, expected):
+def test_a_worker_s_disk_fills(joins, stage, expected):
     stage.small_disk(stage.disk(1), 200)
     stage.run(3)
     stage.reach(1)

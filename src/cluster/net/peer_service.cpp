@@ -22,7 +22,7 @@ struct DiskAnswer {
 };
 
 const std::string& checked(const std::string& name) {
-  const auto is_plain = [](unsigned char c) { return std::isalnum(c) || c == '-' || c == '/'; };
+  const auto is_plain = [](unsigned char c) { return std::isalnum(c) || c == '@' || c == '-' || c == '/'; };
   if (!name.starts_with("run-") || !std::ranges::all_of(name, is_plain))
     throw Error("that file is not served");
   return name;

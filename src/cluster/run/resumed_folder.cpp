@@ -55,6 +55,16 @@ bool is_running_on(const Path& folder, const std::set<DiskId>& disks) {
                              [&](const MachineInfo& each) { return disks.contains(each.disk); });
 }
 
+std::set<RunId> runs_with_a_first_manifest(ReadableDisk& ledger) {
+  std::set<RunId> runs;
+  ledger.read_accepted(manifest_file(0), [&](ByteView copy) {
+    if (const auto first = parse_record<Manifest>(copy); first && first->epoch == 0)
+      runs.insert(first->previous);
+    return false;
+  });
+  return runs;
+}
+
 bool is_complete_in(const Path& folder) {
   const auto summary = nlohmann::json::parse(std::ifstream(folder / "summary.json"), nullptr, false);
   return summary.is_object() && summary.value("status", "") == "complete";
@@ -125,12 +135,15 @@ RunRecord ResumedFolder::recognize(std::span<ReadableDisk* const> workers) {
 }
 
 RunRecord ResumedFolder::find_record(std::span<ReadableDisk* const> workers) {
-  const auto first = load_manifest(folder_.ledger(), 0);
-  if (first) require_named(first->previous);
+  // A backup may have mixed in another run's, and then the results tell.
+  const std::set<RunId> firsts = runs_with_a_first_manifest(folder_.ledger());
+  const auto first = firsts.size() == 1 ? std::optional(*firsts.begin()) : std::nullopt;
+  if (!firsts.empty() && named_ && !firsts.contains(*named_)) require_named(*firsts.begin());
   const KnownRuns known(workers, holds_run);
   const KnownRuns::Fits fits = first ? nullptr : recognizer(path_);
-  const std::optional<RunId> id = first ? first->previous : named_;
-  const std::set<RunId> meant = id ? std::set{*id} : known.candidates(path_, fits);
+  const std::optional<RunId> id = first ? first : named_;
+  std::set<RunId> meant = id ? std::set{*id} : known.candidates(path_, fits);
+  if (!firsts.empty()) std::erase_if(meant, [&](RunId run) { return !firsts.contains(run); });
   const std::string choice = fmt::format("Name one: slowlight resume {} --run NAME, with the same workers.",
                                          shell_word(path_.string()));
   if (meant.size() > 1) {

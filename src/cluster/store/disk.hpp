@@ -68,8 +68,12 @@ class ReadableDisk {
   // accepted, and returns whether any was.
   using Accept = std::function<bool(ByteView copy)>;
   virtual bool read_accepted(const std::string& name, const Accept& accept) {
-    return accept(read_or_none(name));
+    if (accept(read_or_none(name))) return true;
+    const Bytes joined = read_or_none(name + kJoinedCopy);
+    return !joined.empty() && accept(joined);
   }
+  // After a name, it passes over the file's own copy. So a disk that only forwards reads can reach both.
+  static constexpr const char* kJoinedCopy = "@joined";
 };
 
 class Disk : public ReadableDisk {

@@ -176,9 +176,9 @@ std::optional<std::vector<Bytes>> EpochTree::segments(const Manifest& manifest,
     Bytes bytes = std::move(load_some_segments(ledger_, manifest, {part})[part]);
     auto [copy, last] = segment_holders_.equal_range({{manifest.epoch, manifest.incarnation}, part});
     for (; copy != last && !matches(manifest.segments[part], bytes); ++copy) {
-      bytes = copy->second->disk->read_or_none(
-          RunFolder(run_).segment(manifest.epoch, manifest.incarnation, part));
-      if (matches(manifest.segments[part], bytes)) used.insert(copy->second->name);
+      const auto is_sound = [&](ByteView each) { return matches(manifest.segments[part], bytes = each); };
+      const std::string name = RunFolder(run_).segment(manifest.epoch, manifest.incarnation, part);
+      if (copy->second->disk->read_accepted(name, is_sound)) used.insert(copy->second->name);
     }
     if (!matches(manifest.segments[part], bytes)) return std::nullopt;
     segments.push_back(std::move(bytes));

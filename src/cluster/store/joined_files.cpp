@@ -154,11 +154,12 @@ JoinedFiles::Copies JoinedFiles::find_joined(const std::string& name, const Memb
   return read_joined(name, member);
 }
 
-std::optional<Bytes> JoinedFiles::read_any(const std::string& name, uint64_t offset, uint64_t bytes_max) {
+std::optional<Bytes> JoinedFiles::read_any(const std::string& asked, uint64_t offset, uint64_t bytes_max) {
+  const std::string name = asked.ends_with(Disk::kJoinedCopy) ? asked.substr(0, asked.rfind('@')) : asked;
   const auto member = member_named(name);
   std::string problem;
   try {
-    if (auto single = read_single(name, offset, bytes_max); single || !member) return single;
+    if (auto single = read_single(asked, offset, bytes_max); single || !member) return single;
   } catch (const Unreadable& error) {
     if (!member) throw;
     problem = error.what();

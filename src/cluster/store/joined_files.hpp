@@ -29,7 +29,7 @@ class JoinedFiles {
   explicit JoinedFiles(Disk& disk) : disk_(disk) {}
   virtual ~JoinedFiles() = default;
 
-  std::optional<Bytes> read_any(const std::string& name, uint64_t offset, uint64_t bytes_max);
+  std::optional<Bytes> read_any(const std::string& asked, uint64_t offset, uint64_t bytes_max);
   bool offer_copies(const std::string& name, const ReadableDisk::Accept& accept);
   std::vector<std::string> list_all(const std::string& folder);
   std::vector<std::string> list_unjoined(const std::string& folder);

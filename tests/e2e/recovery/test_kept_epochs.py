@@ -34,6 +34,7 @@ def refuse(output, *options):
                           preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (60, 60)),
                           capture_output=True, text=True, timeout=PATIENCE_S)
     assert done.returncode == 2, done.stderr
+    return done.stderr
 
 
 def test_a_refused_resume_keeps_the_joined_epochs_that_it_has_mended(lab):
@@ -95,6 +96,31 @@ def test_a_backup_that_held_a_longer_run_is_the_run_that_was_copied_last(lab, re
     copy_over(backup, long_run(lab, lab.path / "later", epochs=8, seed=2))
     slowlight("verify", backup.path)
     slowlight("run", backup.path / "experiment.yaml", "--set", "stop=1ms", "-o", lab.path / "again")
+
+
+def test_such_a_backup_gets_the_later_runs_record_back(lab, joins):
+    state = "--state", lab.path / "state"
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("SLOWLIGHT_TEST_JOINS", "500")  # so that its first manifest has a file of its own
+        backup = long_run(lab, lab.path / "backup", *state, epochs=2)
+    later = long_run(lab, lab.path / "later", *state, seed=2)
+    copy_over(backup, later)
+    record = (later.path / "committed/run").read_bytes()
+    shutil.rmtree(later.path)
+    flip(backup.path / "committed/run")
+    refuse(backup, *state)
+    assert (backup.path / "committed/run").read_bytes() == record
+
+
+def test_a_workers_damaged_file_does_not_hide_its_joined_copy(lab, joins):
+    state = "--state", lab.path / "state"
+    output = long_run(lab, lab.path / "kept", *state)
+    launched, = {path.parent for path in lab.path.glob("state/run-*/run")}
+    for kind in "segments", "manifests":
+        flip(min(path for path in (launched / kind).glob("0*") if not path.suffix))
+    shutil.rmtree(output.path)
+    assert "run again" not in refuse(output, *state, "--run", launched.name)
+    assert (output.path / "committed/run").exists()
 
 
 def test_status_of_a_backup_that_held_a_run_of_shorter_epochs(lab):
