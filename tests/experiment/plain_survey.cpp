@@ -114,6 +114,7 @@ class Surveyor {
     path.latency += link.latency + switches_.latency_of(topology_.node(link.to).tier);
     const auto known = std::ranges::find(path.rates, link.rate, &std::pair<Rate, uint32_t>::first);
     ++(known != path.rates.end() ? *known : path.rates.emplace_back(link.rate, 0)).second;
+    path.backward.push_back(link.rate);
     path.seconds_per_bit += 1 / static_cast<double>(link.rate.bits_per_second);
     path.slowest = std::min(path.slowest, link.rate);
     return path;
