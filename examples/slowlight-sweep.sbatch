@@ -16,7 +16,8 @@ set -eu
 experiment=$1 output=$(realpath -m "$2")
 state=$output.state
 shift 2
-case " $* " in *" --workers"[\ =]*) ;; *) set -- "$@" --workers auto ;; esac
+has_workers() { for word; do [ "${word%%=*}" != --workers ] || return 0; done; false; }
+has_workers "$@" || set -- "$@" --workers auto
 slowlight=$(command -v "${SLOWLIGHT:-slowlight}")
 address_of() { scontrol show node "$1" | grep -o 'NodeAddr=[^ ]*' | cut -d= -f2; }
 mkdir -p "$(dirname "$state")"

@@ -15,7 +15,8 @@
 set -eu
 experiment=$1 output=$(realpath -m "$2")
 shift 2
-case " $* " in *" --workers"[\ =]*) ;; *) set -- "$@" --workers "$SLURM_JOB_NUM_NODES" ;; esac
+has_workers() { for word; do [ "${word%%=*}" != --workers ] || return 0; done; false; }
+has_workers "$@" || set -- "$@" --workers "$SLURM_JOB_NUM_NODES"
 
 slowlight=$(command -v "${SLOWLIGHT:-slowlight}")
 address_of() { scontrol show node "$1" | grep -o 'NodeAddr=[^ ]*' | cut -d= -f2; }

@@ -3,17 +3,71 @@
 #include "base/scratch_folder.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/local_disk.hpp"
+#include "experiment/executable.hpp"
 #include "sweep/table.hpp"
 
 namespace slowlight {
+namespace {
+
+std::optional<History> history_if_unfinished(const Path& folder) {
+  if (!is_directory(folder / kLedgerFolder) || read_summary(folder).value("status", "") == "complete")
+    return std::nullopt;
+  EpochDisk ledger(folder / kLedgerFolder);
+  return load_manifests(ledger);
+}
+
+// A job's log appears in the folder where the job starts, which Python may list at any import. The run in
+// `folder` goes on without such files, as if it had never stopped. But one may be meant as an input if guests
+// have looked for it, or have read another there with its extension.
+std::vector<std::string> files_left_by_jobs(const Path& folder, const History& begun,
+                                            const std::string& experiment_folder) {
+  const Path here = fs::current_path();
+  const auto is_here = [&](const std::string& path) {
+    const auto within = after_working_folder(path);
+    std::error_code gone;
+    return equivalent(within ? Path(experiment_folder).concat(*within) : Path(path), here, gone);
+  };
+  Pins pins = begun.run.pins;
+  begun.epochs.add_pins_to(pins);
+  const BlobFolder blobs(folder / kLedgerFolder / kBlobFolder);
+  std::set<Path> known, extensions;
+  bool is_listed = false;
+  for (const Pin& pin : pins) {
+    const Path path = pin.path;
+    if (!is_note(pin) && is_here(path.parent_path())) {
+      known.insert(path.filename());
+      if (is_file(pin)) extensions.insert(path.extension());
+    }
+    if (pin.kind != EntryKind::kFolder || !pin.blob || !is_here(path)) continue;
+    const auto listing = blobs.read(pin.blob);
+    if (!listing) return {};
+    is_listed = true;
+    contract::for_each_listed(*listing, [&](EntryKind, ByteView name) { known.emplace(name); });
+  }
+  std::vector<std::string> left;
+  if (!is_listed) return left;
+  for (const auto& entry : fs::directory_iterator(here)) {
+    if (is_regular_file(entry.symlink_status()) && !known.contains(entry.path().filename()) &&
+        !extensions.contains(entry.path().extension()))
+      left.push_back(entry.path());
+  }
+  return left;
+}
+
+// A resumed run takes what it has not yet read from the places that it began with.
+std::optional<std::string> change_of_places(const Experiment& begun, const Experiment& wanted) {
+  if (begun.folder != wanted.folder)
+    return fmt::format("is unfinished, and reads the files of {}", begun.folder);
+  if (begun.show != wanted.show || begun.hide != wanted.hide)
+    return "is unfinished, and began with another `show` or `hide`";
+  return std::nullopt;
+}
+
+}  // namespace
 
 std::optional<std::string> change_since(const Path& folder, const Identity& identity,
                                         const LoadedExperiment& loaded, PinnedFiles& files) {
-  std::optional<History> begun;
-  if (is_directory(folder / kLedgerFolder) && read_summary(folder).value("status", "") != "complete") {
-    EpochDisk ledger(folder / kLedgerFolder);
-    begun = load_manifests(ledger);
-  }
+  const auto begun = history_if_unfinished(folder);
   // An unfinished run also keeps what it pinned just after its last commit's end.
   Identity pinned = identity;
   if (begun) pinned.read.merge(Identity::of(decode_inputs(begun->run.inputs), *begun, &identity).read);
@@ -28,13 +82,20 @@ void require_same_run(const Path& folder, const ExperimentSource& source,
                       const std::vector<std::string>& overrides, std::vector<std::string> hidden) {
   const auto held = Identity::of_folder(folder);
   if (!held) throw InputError("{} does not say what run it holds. Choose another folder.", folder.string());
+  std::optional<Experiment> begun;
+  if (const auto history = history_if_unfinished(folder)) {
+    begun = decode_inputs(history->run.inputs).experiment;
+    std::ranges::move(files_left_by_jobs(folder, *history, begun->folder), std::back_inserter(hidden));
+  }
   const ScratchFolder scratch(folder / ".inputs");  // a container may have no TMPDIR
   PinnedFiles files(source, scratch.path() / "blobs", std::move(hidden));
   const LoadedExperiment loaded = files.load({.overrides = overrides});
   const Identity wanted = Identity::of(loaded.experiment, held->model);
-  const auto change = wanted.has_settings_of(*held) && wanted.seed == held->seed
-                          ? change_since(folder, *held, loaded, files)
-                          : "has other settings, or another topology, size or flow file";
+  std::optional<std::string> change;
+  if (!wanted.has_settings_of(*held) || wanted.seed != held->seed)
+    change = "has other settings, or another topology, size or flow file";
+  if (!change && begun) change = change_of_places(*begun, loaded.experiment);
+  if (!change) change = change_since(folder, *held, loaded, files);
   if (!change) return;
   throw InputError(
       "the run in {} {}. Choose another folder, or to go on with that run as it began, name {} as the "

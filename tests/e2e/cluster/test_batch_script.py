@@ -1,5 +1,6 @@
 """The examples' batch scripts on one node, with stand-ins for Slurm's commands."""
 import os
+import shutil
 import signal
 import subprocess
 
@@ -28,7 +29,8 @@ def submit(lab):
 
     def start(*options, script="slowlight.sbatch", output="out", experiment=lab.inputs / "e.yaml"):
         jobs.append(subprocess.Popen(["bash", ROOT / "examples" / script, experiment,
-                                      f"{lab.path}/{output}", *options], env=env, start_new_session=True))
+                                      f"{lab.path}/{output}", *options], env=env, cwd=lab.inputs,
+                                     start_new_session=True))
         return jobs[-1]
     yield start
     for job in jobs:
@@ -63,6 +65,50 @@ def test_a_job_is_refused_after_an_edit_however_its_folder_is_written(lab, submi
     assert submit(output=spelling).wait(PATIENCE_S) == 2
     assert submit(experiment=lab.path / "out/experiment.yaml").wait(PATIENCE_S) == 0
     assert Output(lab.path / "out").text(0) == "old"
+
+
+@pytest.fixture
+def unfinished(lab, submit):
+    """A run that has listed two folders, read one file and missed one. Its second half reads another."""
+    (lab.inputs / "data").mkdir()
+    (lab.inputs / "data/late").write_text("old")
+    (lab.inputs / "a.sh").write_text("echo * data/*; test -e absent.conf; echo begun; sleep 5; cat data/late")
+    (lab.inputs / "e.yaml").write_text(yaml.safe_dump(experiment(program(0, "sh", "a.sh"), dilation=1)))
+    output = Output(lab.path / "out")
+    first = submit("--epoch", "100ms")
+    wait_until(lambda: output.virtual_ns > 0 and "begun" in output.text(0))
+    first.send_signal(signal.SIGTERM)
+    assert first.wait(PATIENCE_S) == 1 and not output.text(0).endswith("old")
+    return output
+
+
+def test_an_unfinished_run_is_not_passed_off_for_one_of_other_places(lab, submit, unfinished):
+    copy = shutil.copytree(lab.inputs, lab.path / "copy")
+    (copy / "data/late").write_text("new")
+    assert submit(experiment=copy / "e.yaml").wait(PATIENCE_S) == 2
+    assert submit("--set", "hide=[/opt/unread]").wait(PATIENCE_S) == 2
+    assert submit("--set", f"show=[{copy}]").wait(PATIENCE_S) == 2
+    (lab.path / "link").symlink_to(lab.inputs)
+    assert submit(experiment="../link/./e.yaml").wait(PATIENCE_S) == 0
+    assert unfinished.text(0).endswith("old")
+
+
+def test_a_run_goes_on_beside_a_new_log_but_not_beside_a_new_input(lab, submit, unfinished):
+    (lab.inputs / "run-2.log").write_text("The next job's")
+    for name in "b.sh", "absent.conf", "data/more.log":
+        (lab.inputs / name).touch()
+        assert submit().wait(PATIENCE_S) == 2, name
+        (lab.inputs / name).unlink()
+    assert submit().wait(PATIENCE_S) == 0
+    assert unfinished.text(0) == "a.sh data e.yaml data/late\nbegun\nold"
+    assert submit().wait(PATIENCE_S) == 2
+
+
+@pytest.mark.parametrize("script", SCRIPTS)
+def test_a_guest_s_workers_option_is_not_the_line_s(lab, submit, script):
+    (lab.inputs / "e.yaml").write_text(yaml.safe_dump(experiment(program(0, "echo"))))
+    line = "--set", "programs.0.run=[echo, --workers=4, --workers , 4]"
+    assert submit(*SCRIPTS[script], *line, script=script).wait(PATIENCE_S) == 0
 
 
 def test_a_job_that_waits_for_its_turn_then_runs_its_own_line(lab, submit):
