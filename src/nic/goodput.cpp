@@ -47,7 +47,7 @@ DatagramOwners& GoodputMeter::owners() {
     list({watch_.start_for_reports(bearer.time - Duration{1}), late, bearer.flow});
 }
 
-[[gnu::noinline]] void GoodputMeter::sort_load(contract::FlowKey flow, uint32_t bytes) {
+[[gnu::cold, gnu::noinline]] void GoodputMeter::sort_load(contract::FlowKey flow, uint32_t bytes) {
   const contract::GoodputBasis basis = owners().basis_of(flow);
   if (bytes != 0 && basis != contract::GoodputBasis::kAwaitsReport) list({kNever, bytes, {.basis = basis}});
 }

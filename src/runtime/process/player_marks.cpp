@@ -85,7 +85,7 @@ void forget_new_bytes(const File& file) {
   if (*watch) arena().destroy(std::exchange(*watch, (*watch)->next));
 }
 
-[[gnu::noinline]] void take_new_bytes() {
+[[gnu::cold, gnu::noinline]] void take_new_bytes() {
   for (NewBytesWatch* watch = this_host().new_bytes; watch; watch = watch->next) {
     if (watch->thread != this_thread().tid) continue;
     const auto [ring, passed] = guest_readable(GuestPtr<const NewBytesRing>(watch->ring));

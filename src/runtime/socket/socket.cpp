@@ -134,16 +134,16 @@ VirtualTime Socket::send_deadline() const { return deadline_by(send_timeout_); }
 long SocketRef::pass_on() const { return file_ ? file_->take_socket_call() : -EBADF; }
 
 // The port lies at the same place in both families' addresses.
-[[gnu::noinline]] void BindingSocketRef::note_port() {
-  if (file_->udp_port != 0 && !may_unbind_) return;
+[[gnu::cold, gnu::noinline]] void BindingSocketRef::note_port(File& file, bool may_unbind) {
+  if (file.udp_port != 0 && !may_unbind) return;
   SocketAddress name;
   name.set(sockaddr_in6{});
-  if (Socket* socket = Socket::of(file_.get())) {
+  if (Socket* socket = Socket::of(&file)) {
     socket->local_name(name);
   } else {
-    file_->read_kernel_name(&name.storage, name.bytes);
+    file.read_kernel_name(&name.storage, name.bytes);
   }
-  mark_udp_port(*file_.get(), __builtin_bswap16(name.as<sockaddr_in>().sin_port));
+  mark_udp_port(file, __builtin_bswap16(name.as<sockaddr_in>().sin_port));
 }
 
 bool may_see_packets() { return this_process().credentials.capabilities[0].effective >> CAP_NET_RAW & 1; }

@@ -116,11 +116,11 @@ class BindingSocketRef : public SocketRef {
   explicit BindingSocketRef(bool may_unbind = false) : may_unbind_(may_unbind) {}
   ~BindingSocketRef() {
     if (file_ && file_->udp_owner != File::UdpOwner::kUnnoted) [[unlikely]]
-      note_port();
+      note_port(*file_.get(), may_unbind_);
   }
 
  private:
-  void note_port();
+  static void note_port(File& file, bool may_unbind);  // static, so that this stays in registers
 
   bool may_unbind_;
 };
