@@ -119,7 +119,7 @@ class Cluster::Impl {
     if (muster_.takes_any()) machines();
     const uint64_t descriptors = raise_soft_limit(RLIMIT_NOFILE) - Fleet::kOwnDescriptors;
     const Scheduler::Settings settings{
-        .machines = muster_.listed().empty() ? size() : static_cast<uint32_t>(muster_.listed().size()),
+        .machines = muster_.machines(),
         .machines_max = muster_.takes_any() ? UINT32_MAX : size(),
         .runs_max =
             static_cast<uint32_t>(std::clamp<uint64_t>(descriptors / kDescriptorsPerRun, size(), UINT32_MAX)),
@@ -276,7 +276,8 @@ class Cluster::Impl {
 
 std::vector<std::string> hidden_paths(const ClusterOptions& options) {
   std::vector<Path> paths = options.hidden;
-  paths.insert(paths.end(), {options.state, options.token_file});
+  paths.push_back(options.state);
+  if (std::error_code unseen; !is_fifo(options.token_file, unseen)) paths.push_back(options.token_file);
   std::vector<std::string> hidden;
   for (const Path& path : paths) {
     if (!path.empty()) hidden.push_back(weakly_canonical(absolute(path)));

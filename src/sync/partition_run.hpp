@@ -99,6 +99,8 @@ class PartitionRun {
   void seek_team(const placement::Placement& next);
   void send_letter(PartitionId to, ByteView letter);
   Bytes await_letter(PartitionId from);
+  void send_luggage(PartitionId heir, Luggage luggage);
+  void await_luggage(PartitionId giver, Luggage& own);
   std::vector<PartitionId> listeners() const;
   Outcome sit_out(EpochResult& result);
   std::optional<std::map<PartitionId, Luggage>> pack(const Shift& shift);

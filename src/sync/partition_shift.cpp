@@ -18,8 +18,6 @@ namespace slowlight {
 struct PartitionRun::Luggage {
   std::map<ElementId, Bytes> chunks;
   std::map<BundleId, Bytes> bundles;
-
-  void serialize(auto& archive) { archive(chunks, bundles); }
 };
 
 // Of an epoch, for those that sit out.
@@ -64,6 +62,25 @@ void PartitionRun::send_letter(PartitionId to, ByteView letter) {
 Bytes PartitionRun::await_letter(PartitionId from) {
   carrier_.wait_until([&] { return everybody_.letters.has_come(from); }, transport::Wait::kAlone);
   return everybody_.letters.take(from);
+}
+
+// Each bundle is a letter, so that neither end holds the pages twice.
+void PartitionRun::send_luggage(PartitionId heir, Luggage luggage) {
+  std::vector<BundleId> ids;
+  for (const auto& [id, bundle] : luggage.bundles) ids.push_back(id);
+  everybody_.letters.send(heir, encode(ids));
+  everybody_.letters.send(heir, encode(std::exchange(luggage.chunks, {})));
+  for (const BundleId id : ids) everybody_.letters.send(heir, luggage.bundles.extract(id).mapped());
+  everybody_.mesh.flush(heir);
+}
+
+void PartitionRun::await_luggage(PartitionId giver, Luggage& own) {
+  const auto ids = decode<std::vector<BundleId>>(await_letter(giver));
+  own.chunks.merge(decode<std::map<ElementId, Bytes>>(await_letter(giver)));
+  for (const BundleId id : ids) {
+    Bytes& bundle = own.bundles[id] = await_letter(giver);
+    bundle.shrink_to_fit();
+  }
 }
 
 // Those outside the team that this member tells of each epoch.
@@ -140,16 +157,12 @@ void PartitionRun::end_epoch(EpochResult& result, const Shift* shift) {
   transport::CompactReader::require(shift != nullptr);
   Luggage own = std::move((*packed)[plan_.partition]);
   packed->erase(plan_.partition);
-  for (auto& [heir, luggage] : *packed) send_letter(heir, encode(std::exchange(luggage, {})));
+  for (auto& [heir, luggage] : *packed) send_luggage(heir, std::move(luggage));
   std::set<PartitionId> givers;
   for (const ElementId element : shift->placement.elements_of(plan_.partition))
     givers.insert(plan_.team[plan_.placement.owners[element]]);
   givers.erase(plan_.partition);
-  for (const PartitionId giver : givers) {
-    auto luggage = decode<Luggage>(await_letter(giver));
-    own.chunks.merge(luggage.chunks);
-    own.bundles.merge(luggage.bundles);
-  }
+  for (const PartitionId giver : givers) await_luggage(giver, own);
   send_all();
   shift_to(*shift, std::move(own), outcome);
   idle_since_ = plan_.sits_out() ? transport::WallClock::now() : costs_->epoch_start();

@@ -132,6 +132,26 @@ TEST_F(CheckpointCopierTest, two_are_lost_again_and_again_and_then_eight) {
   EXPECT_GE(survived, 9900);
 }
 
+TEST_F(CheckpointCopierTest, workers_that_share_a_folder_hold_one_copy) {
+  copier_.abandon();
+  for (const WorkerId worker : pool_.ids()) {
+    pool_.on_closed(worker, "");
+    workers_.remove(worker);
+  }
+  const Inventory held{{kCheckpoint, {0}}};
+  for (const DiskId disk : {1, 1, 1, 2}) {  // of other runs, but for the last
+    const MachineInfo machine{
+        .address = std::to_string(next_), .boot_id = std::to_string(next_), .disk = disk};
+    pool_.on_message(next_, {.body = message::Hello{machine}});
+    disk == 1 ? copier_.on_listed(next_, held) : workers_.add(next_, machine);
+    ++next_;
+  }
+  workers_.members().begin()->second.inventory = held;
+  workers_.assign(1);
+  copier_.renew({}, kCheckpoint);
+  EXPECT_EQ(told_.back(), "the checkpoint has 2 copies; 0 of its parts were copied again");
+}
+
 TEST(CopyGroups, hold_as_much_each_and_survive_the_loss_of_a_tenth_or_of_any_half_of_the_ring) {
   std::mt19937 random(1);
   for (const uint32_t workers : {6, 7, 8, 11, 32, 62, 65, 67, 319, 321, 324, 999, 1000}) {

@@ -106,6 +106,35 @@ TEST_F(Fitness, a_worker_that_returns_takes_its_share_though_the_run_does_not_re
   EXPECT_THAT(at_work(), ElementsAre(0, 1));
 }
 
+TEST_F(Fitness, it_does_so_once_the_move_would_have_paid_though_no_checkpoint_is_due) {
+  start({.policy = {.checkpoint_interval = 1000h}, .workers = 2}, 2);
+  lose(1);
+  pass(5s);
+  join(1);
+  pass(5s);
+  EXPECT_THAT(at_work(), ElementsAre(0, 1));
+}
+
+TEST_F(Fitness, a_drain_that_met_a_full_disk_goes_on_once_there_is_room) {
+  start({.policy = {.checkpoint_interval = 1000h}, .workers = 2}, 2);
+  full_ = {1};
+  say(0, Notice{});
+  pass(3s);
+  ASSERT_THAT(dismissed_, ElementsAre());
+  full_.clear();
+  pass(3s);
+  EXPECT_THAT(dismissed_, ElementsAre(std::pair(0, true)));
+}
+
+TEST_F(Fitness, a_spare_that_is_slow_to_take_a_third_copy_does_not_stop_the_checkpoints) {
+  choked_ = {2};
+  start({.policy = {.checkpoint_interval = 1s}, .workers = 2}, 3);
+  pass(10s);
+  const Epochs& epochs = coordinator_->history().epochs;
+  EXPECT_GT(std::ranges::count_if(epochs, [](const Manifest& epoch) { return !epoch.checkpoints.empty(); }),
+            10);
+}
+
 TEST_F(Fitness, a_run_that_chooses_its_size_does_without_a_machine_that_its_share_would_overfill) {
   held_bytes_ = 300;
   start({.workers = 2, .likely_left = [](VirtualTime) -> Duration { return 0s; }}, 2);

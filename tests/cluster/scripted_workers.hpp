@@ -18,7 +18,7 @@ class ScriptedWorkers : WorkerNetwork, Executor, NoServices {
 
   void start(Coordinator::Settings settings, uint32_t machines) {
     for (uint32_t machine = 0; machine < machines; ++machine) join(machine);
-    settings.policy.checkpoint_interval = 1h;
+    if (settings.policy.checkpoint_interval == 0s) settings.policy.checkpoint_interval = 1h;
     settings.own_depot = CheckpointCopier::Own{&ledger_, "head", false};
     store_run(ledger_, RunRecord{});
     coordinator_.emplace(settings, History{}, ledger_, pool_, static_cast<Executor&>(*this),
@@ -73,7 +73,9 @@ class ScriptedWorkers : WorkerNetwork, Executor, NoServices {
   uint64_t held_bytes_ = 0;               // by all hosts
   size_t fewest_ = 1;                     // that can bear the run
   std::set<uint32_t> hung_;               // their disks
+  std::set<uint32_t> full_;               // likewise
   std::set<uint32_t> uncopied_;           // they reach no holder
+  std::set<uint32_t> choked_;             // their further copies never end
   std::map<uint32_t, bool> dismissed_;
   std::vector<bool> checks_;
   SimulatedDisk ledger_;
@@ -106,6 +108,7 @@ class ScriptedWorkers : WorkerNetwork, Executor, NoServices {
       reply(PartStored{copy->checkpoint, copy->part});
     }
     if (const auto* copy = std::get_if<Deposit>(&body)) {
+      if (choked_.contains(machine)) return;
       if (uncopied_.contains(machine)) return reply(Deposited{copy->checkpoint, copy->part, "cannot reach"});
       held_[machine][copy->checkpoint].push_back(copy->part);
       reply(Deposited{copy->checkpoint, copy->part});
@@ -118,6 +121,8 @@ class ScriptedWorkers : WorkerNetwork, Executor, NoServices {
     reply(Finished{.epoch = run->epoch, .end = start + 1ms, .costs = costs_of(part, *run)});
     reply(SegmentStored{run->epoch, pack_segment({.start = start, .end = start + 1ms})});
     if (!run->order.checkpoint) return;
+    if (full_.contains(machine))
+      return reply(PartStored{{run->epoch + 1, message.incarnation}, part, 0, "full"});
     held_[machine][{run->epoch + 1, message.incarnation}].push_back(part);
     reply(PartStored{{run->epoch + 1, message.incarnation}, part});
   }

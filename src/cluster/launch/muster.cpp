@@ -43,6 +43,13 @@ uint32_t Muster::size() const {
   return options_.workers > 0 ? options_.workers : listed_.size();
 }
 
+uint32_t Muster::machines() const {
+  if (!takes_any()) return listed_.empty() ? size() : listed_.size();
+  std::set<uint64_t> families;
+  for (const MachineInfo& worker : pool_.machines()) families.insert(worker.family);
+  return std::max<size_t>(families.size(), 1);
+}
+
 uint32_t Muster::expected(size_t hopeless) const {
   if (takes_any()) return size();
   return are_coming(kListedPatience) ? std::max<size_t>(size() - hopeless, 1) : pool_.size();

@@ -24,6 +24,8 @@ class Muster {
 
   // If it takes any: those that have joined, and one more while they are still coming.
   uint32_t size() const;
+  // That a sweep counts on. The workers that one has started for further runs are not more machines.
+  uint32_t machines() const;
 
   // For a run that can do without some. `hopeless` of the listed ones cannot be started.
   uint32_t expected(size_t hopeless) const;

@@ -314,41 +314,6 @@ void CheckpointCopier::on_failed(Part part, WorkerId holder, const std::string& 
       problem);
 }
 
-size_t CheckpointCopier::staying_copies(Part part) const {
-  return std::ranges::count_if(copies_.at(part),
-                               [this](const auto& holder) { return is_staying(holder.first); });
-}
-
-bool CheckpointCopier::is_only_with_leavers(Part part) const {
-  bool is_with_leaver = false;
-  for (const auto& [holder, copy] : copies_.at(part)) {
-    if (copy != Copy::kMade || !is_here(holder)) continue;
-    if (is_staying(holder)) return false;
-    is_with_leaver = true;
-  }
-  return is_with_leaver;
-}
-
-bool CheckpointCopier::needs_leavers() const {
-  return std::ranges::any_of(copies_,
-                             [this](const auto& entry) { return is_only_with_leavers(entry.first); });
-}
-
-std::optional<CheckpointId> CheckpointCopier::whole_without(const std::set<WorkerId>& absent) const {
-  std::set<DiskId> disks;
-  if (own_) disks.insert(own_machine_.disk);
-  for (const WorkerId worker : pool_.ids()) {
-    if (!absent.contains(worker)) disks.insert(machine(worker).disk);
-  }
-  const auto is_at_hand = [&](const auto& copy) {
-    return copy.second == Copy::kMade && is_here(copy.first) && disks.contains(machine(copy.first).disk);
-  };
-  for (const auto& [part, holders] : copies_) {
-    if (part.first == tended_ && std::ranges::none_of(holders, is_at_hand)) return std::nullopt;
-  }
-  return tended_;
-}
-
 void CheckpointCopier::report_renewal() {
   if (is_copying() || !renewed_ || !is_renewed_) return;
   size_t fewest = copies_.empty() ? 0 : copies_wanted();

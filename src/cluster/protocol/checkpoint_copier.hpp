@@ -86,6 +86,9 @@ class CheckpointCopier : private CheckpointDepot::Network {
   bool tends_any() const { return is_renewed_ && !copies_.empty(); }  // since the roll call
   // The checkpoint that it looks after, if each part has a copy that can be had without those workers.
   std::optional<CheckpointId> whole_without(const std::set<WorkerId>& absent) const;
+  // A further copy that takes far longer than the second did is no longer waited for, once it `holds_up` the
+  // next checkpoint or a move. Returns whether any has just been given up.
+  bool pass_over_slow(WallDuration elapsed, bool holds_up);
   bool is_copying() const { return !sources_.empty(); }
   // Some part would go with those that have given notice.
   bool needs_leavers() const;
@@ -173,6 +176,8 @@ class CheckpointCopier : private CheckpointDepot::Network {
   std::multiset<WorkerId> overdue_;                        // once for each copy that is no longer waited for
   std::optional<size_t> renewed_;                          // parts, until the user has been told
   WallDuration disk_patience_ = WallDuration::max();
+  WallDuration needed_{},
+      further_{};  // what the copies under way have taken: until each part had two, and since
   bool is_used_ = false;
   bool is_short_handed_ = false;
   size_t copies_told_ = SIZE_MAX;  // the fewest of which the user has heard since a copy last succeeded

@@ -141,8 +141,7 @@ void Checkpoints::add_work(double wall_s, Duration length, std::span<const Epoch
     cost_s_ = std::max(cost_s_, costs[i].memory_bytes / kBytesPerSecond / std::max(machines[i].threads, 1U));
 }
 
-bool Checkpoints::is_due() const {
-  if (making_) return false;
+bool Checkpoints::is_time() const {
   if (interval_s_ > 0) return work_since_due_s_ >= interval_s_;
   double interval_s = kIntervalSecondsMin;
   for (const auto& [work_per_cost, replay_s] : kSpacings)

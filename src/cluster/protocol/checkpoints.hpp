@@ -34,7 +34,8 @@ class Checkpoints {
 
   // By the spacing of a calm run, at the end of another epoch like the last. Moves wait for this, so
   // the prudent ones do not put it off.
-  bool is_due() const;
+  bool is_due() const { return !making_ && is_time(); }
+  bool is_time() const;  // though the last may still be under way
   // Whether failures call for one sooner, at the end of an epoch that will take `epoch_s`. The last epoch of
   // a recovery's replay gets one if that costs less than doing the replay again.
   bool is_prudent(double epoch_s, bool ends_replay) const;

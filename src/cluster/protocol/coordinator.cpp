@@ -52,6 +52,8 @@ void Coordinator::tick(WallDuration elapsed) {
   pass_over_silent();
   if (phase_ >= Phase::kEnding) return;
   review_spares();
+  const bool awaits_copies = checkpoints_.is_time() || moves_.wants_move() || leavers_.has_any();
+  if (checkpoint_copier_.pass_over_slow(elapsed, phase_ == Phase::kRunning && awaits_copies)) go_on();
   if (checkpoint_copier_.follow_pool(incarnation_)) go_on();
   if (awaits_vote_) go_on();
   if (settings_.picks_team)

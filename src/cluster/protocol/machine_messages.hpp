@@ -26,6 +26,8 @@ struct MachineInfo {
 
   supervisor::MachineLimits limits;  // as it started. Only Hello carries them.
 
+  uint64_t family = 0;  // likewise
+
   // What the Gauger has found out since.
   double robbed = 0;  // the time that its threads lose, over the time that they run
   WallDuration round_trip = WallDuration::max();  // the least

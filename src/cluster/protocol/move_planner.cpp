@@ -20,6 +20,8 @@ constexpr double kShiftSecondsMin = 0.1;
 // time.
 constexpr double kRestMoves = 40;
 constexpr size_t kFarFewer = 4;
+// Only a try shows whether a checkpoint can now be stored. The run works this long between two.
+constexpr double kRetrySecondsMin = 2, kWorkPerRetry = 4;
 
 }  // namespace
 
@@ -73,6 +75,8 @@ void MovePlanner::make_room() {
 
 Division MovePlanner::divide() {
   course_ = Course::kOn;
+  unshared_s_ = 0;
+  put_off_s_.reset();
   laggard_.reset();
   left_behind_.clear();
   shift_.reset();
@@ -92,7 +96,7 @@ MovePlanner::Step MovePlanner::next_step() {
   if (course_ != Course::kMoving) return Step::kRunOn;
   if (checkpoints_.is_under_way()) return Step::kAwaitCheckpoint;
   if (checkpoints_.just_stored()) return Step::kMove;
-  log_.notify("the move is put off until a checkpoint can be stored");
+  if (!std::exchange(put_off_s_, 0)) log_.notify("the move is put off until a checkpoint can be stored");
   course_ = Course::kMovePutOff;
   moved_.reset();
   return Step::kRunOn;
@@ -100,7 +104,10 @@ MovePlanner::Step MovePlanner::next_step() {
 
 bool MovePlanner::on_order() {
   if (course_ == Course::kMoveWanted && !checkpoints_.is_under_way()) course_ = Course::kMoving;
-  if (course_ == Course::kMovePutOff && checkpoints_.is_due()) course_ = Course::kMoving;
+  if (course_ == Course::kMovePutOff && !checkpoints_.is_under_way()) {
+    const double pause_s = std::max(kRetrySecondsMin, kWorkPerRetry * checkpoints_.cost_s());
+    if (put_off_s_ >= pause_s || checkpoints_.is_due()) course_ = Course::kMoving;
+  }
   if (course_ != Course::kOn) shift_.reset();
   return course_ == Course::kMoving;
 }
@@ -109,6 +116,7 @@ std::optional<placement::Placement> MovePlanner::on_epoch(EpochTiming& timing,
                                                           std::span<const EpochCosts> all, size_t team_size,
                                                           bool is_replay, WallDuration now) {
   now_ = now;
+  if (put_off_s_) *put_off_s_ += timing.wall_s;
   if (moved_ && !is_replay) {
     const double with_move_s = to_seconds(now - *std::exchange(moved_, std::nullopt));
     if (with_move_s > 2 * timing.wall_s) timing.limited_by = "move";
@@ -143,7 +151,10 @@ bool MovePlanner::plan(const Epoch& epoch, Recovery recovery) {
     want_move();
     return true;
   }
-  if (assigned < workers_wanted() && workers_.usable().size() > assigned && checkpoints_.is_due()) {
+  const size_t could_have = std::min<size_t>(workers_wanted(), workers_.usable().size());
+  unshared_s_ =
+      could_have > assigned ? unshared_s_ + costs.front().wall_s * (1 - 1.0 * assigned / could_have) : 0;
+  if (could_have > assigned && (unshared_s_ >= move_s || checkpoints_.is_due())) {
     log_.notify("a worker has joined, and takes its share at the next checkpoint");
     want_move();
     return false;

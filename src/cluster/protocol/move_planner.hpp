@@ -127,6 +127,8 @@ class MovePlanner {
   pacing::SizeAdvisor advisor_;
 
   Course course_ = Course::kOn;
+  double unshared_s_ = 0;            // that workers which have joined would have saved so far
+  std::optional<double> put_off_s_;  // the work since a move's checkpoint last failed
   std::optional<WorkerId> laggard_;
   std::vector<WorkerId> left_behind_;
   std::optional<WallDuration> moved_;  // when the last epoch before a move ended

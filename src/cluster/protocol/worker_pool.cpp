@@ -29,6 +29,7 @@ void WorkerPool::on_message(WorkerId worker, Message message) {
     }
   } else if (auto* hello = std::get_if<message::Hello>(&message.body)) {
     disks_.insert(hello->machine.disk);
+    hello->machine.family = hello->family;
     workers_[worker].machine = std::move(hello->machine);
     if (reign_) send(worker, {.body = *reign_});
     send(worker, {.body = message::Heartbeat{failure_timeout_}});

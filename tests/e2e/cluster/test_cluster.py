@@ -146,3 +146,14 @@ def test_a_worker_that_cannot_run_guests_is_named(lab):
     assert output.process.wait(PATIENCE_S) == 2
     wait_until(lambda: f"pid {machines.workers[0].pid}" in log_of(output))
     assert "ulimit -Hn" in log_of(output) and not output.path.exists()
+
+
+def test_the_token_may_come_through_a_pipe(lab):
+    machines = Machines(lab)
+    machines.add(0)
+    reading, writing = os.pipe()
+    os.write(writing, WITH_TOKEN["SLOWLIGHT_TOKEN"].encode())
+    os.close(writing)
+    lab.run(loaded(stop="200us"), *machines.placement(1), "--token-file", f"/dev/fd/{reading}",
+            pass_fds=[reading])
+    os.close(reading)

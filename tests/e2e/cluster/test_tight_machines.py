@@ -1,5 +1,7 @@
 """Workers whose limits leave room for their shares, and for little more."""
+import re
 import resource
+from pathlib import Path
 
 import pytest
 
@@ -53,3 +55,17 @@ def test_a_killed_guest_brings_in_those_that_sit_out_unless_the_run_is_to_abort(
     else:
         await_progress(output, 1, recoveries=1)
         assert "all 3 workers share the hosts evenly" in events(output)
+
+
+def test_a_worker_that_hands_on_its_hosts_holds_their_pages_only_once(lab):
+    """Its two hosts have 100 MB each that do not compress."""
+    hold = "import os, time; table = os.urandom(100_000_000); [time.sleep(0.001) for _ in range(10 ** 6)]"
+    settings = experiment(program("all", "/usr/bin/python3", "-S", "-c", hold), stop="1000s",
+                          topology=fat_tree(2, 3, 1, latency="100us"))
+    output = lab.start(settings, "--local", 3, "--threads", 1, "--epoch", "50ms", "--checkpoint-every", "1h",
+                       env=shifting(7))
+    giver = await_progress(output, 1)[0]
+    while_alive(output, lambda: "out: 0" in events(output))
+    while_alive(output, lambda: any(float(row["move_s"] or 0) for row in output.table("partitions.csv")))
+    peak_kb = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{giver}/status").read_text())[1])
+    assert peak_kb < 390_000
