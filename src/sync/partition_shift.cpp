@@ -4,6 +4,8 @@
 // What leaves is saved as for a checkpoint, and sent to its new owner as a letter. Hosts that stay are not
 // touched. The engine, the boundary and the bodies' codecs all depend on who owns what, so every member makes
 // them afresh, and passes its switches and the packets under way to itself in the same form.
+#include <malloc.h>
+
 #include <cereal/types/map.hpp>
 #include <set>
 
@@ -72,15 +74,13 @@ void PartitionRun::send_luggage(PartitionId heir, Luggage luggage) {
   everybody_.letters.send(heir, encode(std::exchange(luggage.chunks, {})));
   for (const BundleId id : ids) everybody_.letters.send(heir, luggage.bundles.extract(id).mapped());
   everybody_.mesh.flush(heir);
+  malloc_trim(0);  // Other threads packed it, so what arrives here would not reuse its memory.
 }
 
 void PartitionRun::await_luggage(PartitionId giver, Luggage& own) {
   const auto ids = decode<std::vector<BundleId>>(await_letter(giver));
   own.chunks.merge(decode<std::map<ElementId, Bytes>>(await_letter(giver)));
-  for (const BundleId id : ids) {
-    Bytes& bundle = own.bundles[id] = await_letter(giver);
-    bundle.shrink_to_fit();
-  }
+  for (const BundleId id : ids) own.bundles[id] = await_letter(giver);
 }
 
 // Those outside the team that this member tells of each epoch.
@@ -165,6 +165,7 @@ void PartitionRun::end_epoch(EpochResult& result, const Shift* shift) {
   for (const PartitionId giver : givers) await_luggage(giver, own);
   send_all();
   shift_to(*shift, std::move(own), outcome);
+  malloc_trim(0);  // or the luggage would still count as the worker's
   idle_since_ = plan_.sits_out() ? transport::WallClock::now() : costs_->epoch_start();
   result.costs.move_s = std::max(to_seconds(idle_since_ - start), 1e-9);
   result.costs.wall_s += result.costs.move_s;

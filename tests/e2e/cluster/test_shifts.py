@@ -99,15 +99,30 @@ def skip_without_own_names():
         pytest.skip("this kernel gives a process no name of its own")
 
 
-def start_with_a_bench(lab, workers, *options):
+def with_a_bench(lab, workers):
     """Two pods need two of the machines, each of which has a name of its own."""
     skip_without_own_names()
     settings = flow_experiment("100s", stop="100s", sync="causal", topology=fat_tree(2, 2, 4))
     machines = Machines(lab)
     for name in range(workers):
         machines.add(name, prefix=[*OWN_NAME, f"machine{name}"])
-    output = machines.start(settings, workers, *options)
+    return machines, settings
+
+
+def start_with_a_bench(lab, workers):
+    machines, settings = with_a_bench(lab, workers)
+    output = machines.start(settings, workers)
     return output, await_progress(output, 1)
+
+
+def start_endless_epoch(lab, *options):
+    """On three machines. Returns once the hosts have their files, and are at work."""
+    machines, settings = with_a_bench(lab, 3)
+    output = lab.start(settings, "--listen", machines.address, "--workers", 3, "--epoch", "10h", *options,
+                       env=WITH_TOKEN)
+    while_alive(output, lambda: any((each["clock_ns"] or 0) > MS
+                                    for each in status(output).get("partitions", [])))
+    return output
 
 
 def team(output):
@@ -186,20 +201,12 @@ def test_all_take_part_if_the_first_team_lacks_memory(lab):
 
 @pytest.mark.parametrize("victim", ["idle", "coordinator"])
 def test_no_clock_moves_while_one_that_owns_none_is_paused(lab, victim):
-    """The epoch would go on for hours."""
-    skip_without_own_names()
-    machines = Machines(lab)
-    for name in range(3):
-        machines.add(name, prefix=[*OWN_NAME, f"machine{name}"])
-    settings = flow_experiment("100s", stop="100s", sync="causal", topology=fat_tree(2, 2, 4))
-    output = lab.start(settings, "--listen", machines.address, "--workers", 3, "--epoch", "10h",
-                       "--failure-timeout", "1h", env=WITH_TOKEN)
+    output = start_endless_epoch(lab, "--failure-timeout", "1h")
 
     def clocks_when(state):
         now = while_alive(output, lambda: (answer := status(output))["state"] == state and answer)
         return [each["clock_ns"] or 0 for each in now["partitions"]]
 
-    while_alive(output, lambda: max(clocks_when("running")) > 0)
     idle = status(output)["partitions"][clocks_when("running").index(0)]["pid"]
     pid = idle if victim == "idle" else output.process.pid
     kill(pid, signum=signal.SIGSTOP)

@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster.test_shifts import start_with_a_bench
-from harness import PATIENCE_S, experiment, fat_tree, program
+from cluster.test_shifts import start_endless_epoch
+from harness import PATIENCE_S, experiment, fat_tree, program, wait_until
 from machines import Machines, await_progress, events, family, kill, shifting, while_alive
 
 TICKS = experiment(program("all", "sh", "-c", "while :; do echo; sleep 0.1; done"), stop="3s",
@@ -48,10 +48,12 @@ def test_causal_sync_cuts_a_pod_that_no_worker_can_hold(lab):
 
 @pytest.mark.parametrize("on_failure", ["resume", "abort"])
 def test_a_killed_guest_brings_in_those_that_sit_out_unless_the_run_is_to_abort(lab, on_failure):
-    output, pids = start_with_a_bench(lab, 3, "--on-failure", on_failure)
+    output = start_endless_epoch(lab, "--on-failure", on_failure)
+    pids = await_progress(output, 0)
     kill(max(map(family, pids), key=len)[-1])
     if on_failure == "abort":
-        assert output.process.wait(PATIENCE_S) == 1 and "killed from outside" in output.summary["reason"]
+        wait_until(lambda: output.process.poll() is not None or "restoring" in events(output))
+        assert output.process.poll() == 1 and "killed from outside" in output.summary["reason"]
     else:
         await_progress(output, 1, recoveries=1)
         assert "all 3 workers share the hosts evenly" in events(output)
@@ -68,4 +70,4 @@ def test_a_worker_that_hands_on_its_hosts_holds_their_pages_only_once(lab):
     while_alive(output, lambda: "out: 0" in events(output))
     while_alive(output, lambda: any(float(row["move_s"] or 0) for row in output.table("partitions.csv")))
     peak_kb = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{giver}/status").read_text())[1])
-    assert peak_kb < 390_000
+    assert peak_kb < 330_000
