@@ -69,6 +69,9 @@ class TightCluster final : ScriptedWorkers {
     return testing::AssertionFailure() << log_ << coordinator_->outcome().reason;
   }
 
+  // As under a container's OOM killer: the worker dies with its guests, and is back after so many ticks.
+  void kill_whole_workers() { restart_ticks_ = 3 << random_.below(6); }
+
   void lose_two_in_one_recovery() {
     lose(0);
     pass(1200ms);
@@ -108,8 +111,16 @@ class TightCluster final : ScriptedWorkers {
       return Trouble{order ? Trouble::Kind::kMachine : Trouble::Kind::kUnfit, "too many hosts"};
     const bool has_grown =
         scarce_ != Scarce::kDescriptors && scarce_ != Scarce::kNothing && order && order->epoch >= grows_at_;
-    if (has_grown && hosts.size() > rooms_[machine]) return Trouble{Trouble::Kind::kMachine, "killed"};
-    return std::nullopt;
+    if (!has_grown || hosts.size() <= rooms_[machine]) return std::nullopt;
+    if (restart_ticks_ > 0) {
+      lose(machine);
+      restarts_.emplace(ticks_ + restart_ticks_, machine);
+    }
+    return Trouble{Trouble::Kind::kMachine, "killed"};
+  }
+
+  void on_tick() override {
+    for (++ticks_; restarts_.contains(ticks_);) join(restarts_.extract(ticks_).mapped());
   }
 
   // One machine is five times as slow as the others, and exchanges may cost far more than the work.
@@ -146,6 +157,8 @@ class TightCluster final : ScriptedWorkers {
   Divider divider_{experiment_, /*picks_team=*/true};
   std::vector<uint32_t> rooms_;  // in grown hosts
   std::vector<uint32_t> threads_;
+  uint32_t ticks_ = 0, restart_ticks_ = 0;
+  std::multimap<uint32_t, uint32_t> restarts_;  // machines, by tick
 };
 
 TEST(Capacity, no_start_shift_or_move_exceeds_a_limit_that_is_known) {
@@ -162,6 +175,15 @@ TEST(Capacity, a_run_that_needs_all_its_machines_survives_late_growth_and_waves_
   for (uint64_t seed = first; seed < first + count; ++seed) {
     TightCluster cluster(seed, static_cast<Scarce>(seed / 2 % 4));
     cluster.strike(seed / 8 % 4);
+    EXPECT_TRUE(cluster.gets_further()) << seed;
+  }
+}
+
+TEST(Capacity, so_does_one_whose_workers_die_with_their_guests) {
+  const auto [first, count] = seeds(60);
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    TightCluster cluster(seed, seed % 4 < 2 ? Scarce::kMemory : Scarce::kSomethingUnseen);
+    cluster.kill_whole_workers();
     EXPECT_TRUE(cluster.gets_further()) << seed;
   }
 }

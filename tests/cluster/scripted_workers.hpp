@@ -44,12 +44,14 @@ class ScriptedWorkers : WorkerNetwork, Executor, NoServices {
 
   void pass(WallDuration time) {
     for (; time > 0s; time -= 100ms) {
+      on_tick();
       coordinator_->tick(100ms);
       for (const auto& [id, message] : std::exchange(sent_, {})) obey(id, message);
       for (const auto& job : std::exchange(jobs_, {})) job();
     }
   }
 
+  virtual void on_tick() {}
   virtual MachineInfo info_of(uint32_t machine) const {
     return {.address = std::to_string(machine),
             .threads = 1,

@@ -46,6 +46,8 @@ class Attempts {
     }
   }
 
+  bool has_any_failed() const { return !records_.empty(); }
+
   // Whether any of that partition's work has been charged.
   bool has_failed(const placement::Placement& placement, PartitionId partition) const {
     for (ElementId element = 0; element < records_.size(); ++element) {
@@ -65,6 +67,9 @@ class Attempts {
   // Whether a replay may be given up for a shorter one. It is counted if so.
   bool take_short_cut() { return short_cuts_++ < kShortCutsMax; }
 
+  // If the run may once more wait for its lost workers: how often it has.
+  std::optional<uint32_t> take_wait() { return waits_ < kWaitsMax ? std::optional(waits_++) : std::nullopt; }
+
   void on_commit() { *this = {}; }
 
   void on_checkpoint_stored(EpochNumber epoch) {
@@ -74,7 +79,7 @@ class Attempts {
   }
 
  private:
-  static constexpr uint32_t kSetbacksMax = 12, kWeightInNewWork = 3, kShortCutsMax = 12;
+  static constexpr uint32_t kSetbacksMax = 12, kWeightInNewWork = 3, kShortCutsMax = 12, kWaitsMax = 4;
 
   struct Record {
     uint32_t setbacks = 0;
@@ -89,6 +94,7 @@ class Attempts {
   uint32_t partitions_ = 0;  // the most
   std::optional<PartitionId> suspect_;
   uint32_t short_cuts_ = 0;
+  uint32_t waits_ = 0;
   EpochNumber furthest_ = 0;
 };
 

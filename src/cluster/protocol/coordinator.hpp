@@ -159,7 +159,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   // coordinator_failures.cpp: what has gone wrong, and whether to try again.
   void on_resumed();
   void on_trouble(WorkerId worker, const message::Trouble& trouble);
-  bool may_have_lacked_memory(PartitionId partition) const;
+  bool blame_share_of_lost(WorkerId worker, PartitionId partition);
   bool undo_move(WorkerId worker, const message::Trouble& trouble);
   void leave_out(WorkerId worker, const std::string& complaint);
   void review_spares();

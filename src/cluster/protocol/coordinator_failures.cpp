@@ -117,26 +117,36 @@ bool Coordinator::is_quicker_without(const std::set<WorkerId>& silent, WallDurat
   return left_s > 0;
 }
 
-// A worker that the kernel kills looks like any other that is lost. But its memory was nearly full, or the
-// same work fails again at the same place.
-bool Coordinator::may_have_lacked_memory(PartitionId partition) const {
-  if (!settings_.policy.recover) return false;
+// A worker that the kernel kills looks like any other that is lost. But its memory was nearly full, or new
+// work fails again at the same place. Returns whether its share is to blame, and so the run waits for it:
+// fewer workers would only be killed in turn, and never all be there at once.
+bool Coordinator::blame_share_of_lost(WorkerId worker, PartitionId partition) {
+  if (!settings_.policy.recover || phase_ == Phase::kGathering) return false;
   const bool is_untried =
       !has_run_ || (phase_ == Phase::kSuspecting ? attempts_.was_in_new_work()
                                                  : phase_ == Phase::kRunning && epochs_.is_in_new_work());
-  return services_.partitioner.is_tight(partition) ||
-         (is_untried && attempts_.has_failed(assignment_.division().placement, partition));
+  const bool is_tight = services_.partitioner.is_tight(partition);
+  const bool recurs = attempts_.has_any_failed() && (is_untried || is_tight);
+  if (!recurs && !is_tight) return false;
+  const bool is_widened = moves_.widen(worker, assignment_.team(), RunWorkers::Recall::kNobody);
+  const bool was_short_handed = workers_.assigned().size() < moves_.workers_wanted();
+  if (!recurs || !settings_.borrows ||
+      !(is_widened || (was_short_handed && (is_tight || moves_.is_spread()))))
+    return false;
+  const auto earlier = attempts_.take_wait();
+  if (earlier) gathering_.await_all_for(settings_.policy.failure_timeout * (1 << 2 * *earlier));
+  return earlier.has_value();
 }
 
 void Coordinator::on_lost(WorkerId worker, const std::string& cause, WallDuration silence) {
   const std::string what = fmt::format("lost {}: {}", workers_.name(worker), cause);
   const std::optional<PartitionId> assigned = workers_.members().at(worker).partition;
   const bool is_failure = phase_ == Phase::kGathering ? needs_in_move(worker) : assigned.has_value();
+  bool is_excused = false;
   if (is_failure && phase_ < Phase::kEnding) {
     moves_.forget_tries();
-    if (phase_ != Phase::kGathering && may_have_lacked_memory(*assigned))
-      moves_.widen(worker, assignment_.team(), RunWorkers::Recall::kNobody);
-    note_dropout(worker);
+    is_excused = blame_share_of_lost(worker, *assigned);
+    if (!is_excused) note_dropout(worker);
   }
   workers_.remove(worker);
   if (phase_ >= Phase::kEnding) return;
@@ -146,6 +156,7 @@ void Coordinator::on_lost(WorkerId worker, const std::string& cause, WallDuratio
   }
   if (!is_failure) return services_.log.notify(what);
   suspect(what, true, silence, assigned);
+  if (is_excused) attempts_.on_lesson();
   recover();
 }
 

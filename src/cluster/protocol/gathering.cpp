@@ -13,6 +13,7 @@ constexpr int kTimeoutsToAnswer = 6;
 void Gathering::call_all(Incarnation incarnation) {
   waited_ = {};
   expects_return_ = true;
+  patience_ = std::exchange(next_patience_, {});
   newcomers_.clear();
   for (auto& [worker, member] : workers_.members()) {
     member.inventory.reset();
@@ -39,7 +40,7 @@ std::vector<WorkerId> Gathering::tick(WallDuration elapsed) {
 Gathering::Verdict Gathering::judge(uint32_t wanted, bool has_had_all, bool awaits_return) const {
   if (!workers_.all_answered()) return Verdict::kWait;
   const size_t usable = workers_.usable().size();
-  const bool may_lack_some = has_had_all && is_patience_over();
+  const bool may_lack_some = has_had_all && is_patience_over() && waited_ >= patience_;
   // While a cut is known, the spares need the time to find out which side they are on.
   const bool has_waited = has_had_all && !expects_return_ && !workers_.may_be_cut();
   if (usable >= wanted || (usable > 0 && (may_lack_some || has_waited))) return Verdict::kGoOn;

@@ -31,6 +31,9 @@ class Gathering {
   // In this roll call: the missing workers have been waited for already.
   void expect_no_return() { expects_return_ = false; }
 
+  // In the next roll call: it goes on short-handed only after so long.
+  void await_all_for(WallDuration patience) { next_patience_ = std::min(patience, policy_.join_timeout); }
+
   // Only a run that `has_had_all` the workers that it wanted goes on with fewer. One that `awaits_return` of
   // a worker does not give up early because all others are unfit.
   Verdict judge(uint32_t wanted, bool has_had_all, bool awaits_return) const;
@@ -46,6 +49,7 @@ class Gathering {
   WorkerPool& pool_;
   RunWorkers& workers_;
   bool expects_return_ = true;
+  WallDuration patience_{}, next_patience_{};
   WallDuration waited_{};  // since the call, or since a worker last came that had not come already
   // Each by its disk, and how many workers then shared that, since a new start has another address and pid.
   std::set<std::pair<DiskId, size_t>> newcomers_;
