@@ -6,3 +6,7 @@
 - **Fix:** Such a loss counts neither as a dropout nor toward an abort, and the next roll call waits for all: one timeout, and four times as long each time, up to four times between two commits.
 - **Test:** `tests/cluster/capacity_test.cpp`, `so_does_one_whose_workers_die_with_their_guests`
 - **Cost:** If two machines are really lost in new work with no commit between, while others sat out or memory was tight, the recovery waits a timeout for them.
+
+The first version counted only losses in new work, and 22 of 400 simulated clusters still aborted. So a loss in a replay counts too, once a lost worker has come back without a reboot.
+Four of 400 still abort (seeds 89, 196, 293 and 328; CI runs the first 60). In the one that was read, each loss forgets what was tried, so the even spread is tried again and again in place of that by memory.
+Keeping the tries mended all four, but failed the test of waves of restarts, and was undone.

@@ -126,12 +126,14 @@ bool Coordinator::blame_share_of_lost(WorkerId worker, PartitionId partition) {
       !has_run_ || (phase_ == Phase::kSuspecting ? attempts_.was_in_new_work()
                                                  : phase_ == Phase::kRunning && epochs_.is_in_new_work());
   const bool is_tight = services_.partitioner.is_tight(partition);
-  const bool recurs = attempts_.has_any_failed() && (is_untried || is_tight);
+  const bool come_back = workers_.has_any_restarted();
+  const bool recurs =
+      attempts_.has_any_failed() && (is_untried || is_tight || (come_back && phase_ != Phase::kStarting));
   if (!recurs && !is_tight) return false;
   const bool is_widened = moves_.widen(worker, assignment_.team(), RunWorkers::Recall::kNobody);
   const bool was_short_handed = workers_.assigned().size() < moves_.workers_wanted();
   if (!recurs || !settings_.borrows ||
-      !(is_widened || (was_short_handed && (is_tight || moves_.is_spread()))))
+      !(is_widened || (was_short_handed && (is_tight || come_back || moves_.is_spread()))))
     return false;
   const auto earlier = attempts_.take_wait();
   if (earlier) gathering_.await_all_for(settings_.policy.failure_timeout * (1 << 2 * *earlier));

@@ -101,6 +101,9 @@ class RunWorkers {
   // So does one that is started in its place. Returns whether it now does. `rest` is for the first time.
   bool note_dropout(WorkerId id, WallDuration rest);
 
+  // One that has dropped out is back, and its machine has not been off meanwhile.
+  bool has_any_restarted() const;
+
   // It has failed as one of so many workers. `rest` is for the first time.
   void exclude(WorkerId id, uint32_t among, WallDuration rest);
   // Gives another try to those that have rested, or would now get a smaller share, and to those that met a

@@ -21,6 +21,14 @@ bool RunWorkers::note_dropout(WorkerId id, WallDuration rest) {
   return true;
 }
 
+bool RunWorkers::has_any_restarted() const {
+  return std::ranges::any_of(members_, [this](const auto& entry) {
+    const auto dropouts = dropouts_.find(entry.second.lineage);
+    return dropouts != dropouts_.end() && !entry.second.is_passed_over &&
+           dropouts->second.machine.boot_id == entry.second.machine.boot_id;
+  });
+}
+
 void RunWorkers::exclude(WorkerId id, uint32_t among, WallDuration rest) {
   Exclusion& exclusion = members_.at(id).exclusion;
   exclusion.among = among;
