@@ -97,10 +97,12 @@ class Loads final : public LoadFigures {
   bool has_goodput_ = false;  // the records of model 1 hold none
 };
 
-// It called all that the stack had taken goodput, with a player's headers and repeats.
+// It called all that the stack had taken goodput, with a player's headers and repeats, and took reports
+// whatever pauses had done to them.
 struct Model14Loads : slowlight::Loads {
   using Loads::Loads;
 
+  bool is_straddled(HostId) const override { return false; }
   void write_table() const override {
     if (hosts().empty()) return;
     TableFile table(context().files, kLoadTableName,

@@ -85,6 +85,8 @@ class GoodputMeter {
 
   // A player has read so many bytes for the first time.
   void count_report(VirtualTime time, contract::FlowKey flow, uint64_t bytes);
+  // A player counts those in a ring, and so holds none back. An empty report says so.
+  void note_ring() { list({kNever, 0, {.basis = contract::GoodputBasis::kReport}}); }
 
   // Between these two, goodput.csv waits for what arrived at this time, which may yet count. It waits for
   // host.rx_delay by itself.

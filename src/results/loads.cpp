@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/guest_paths.hpp"
+#include "experiment/host_outages.hpp"
 #include "results/host_folders.hpp"
 #include "results/measurements.hpp"
 #include "results/table_file.hpp"
@@ -96,14 +97,18 @@ uint64_t Loads::Host::carried() const {
 }
 
 // The period's goodput as goodput.csv would have it, if the host's reports tell.
-std::optional<uint64_t> Loads::Host::new_bytes(bool has_players, bool has_others) const {
+std::optional<uint64_t> Loads::Host::new_bytes(size_t players, size_t programs) const {
   if (unknown_goodput != 0) return std::nullopt;
   const uint64_t plain = stream_goodput + others_goodput;
-  if (!has_players || run_opaque == 0 || plain == goodput) return goodput;
-  const bool is_told = reported && !is_apportioned;
-  if (!has_others && (is_told || carried_min() == carried_max())) return carried();
-  const std::optional<uint64_t> datagrams = is_told && stream_goodput == 0 ? reported : in_datagrams;
-  return datagrams ? std::optional(std::clamp(plain + *datagrams, carried(), goodput)) : std::nullopt;
+  if (players == 0 || run_opaque == 0 || plain == goodput) return goodput;
+  // Streams count whole, with a player's headers. So the flows' bytes tell the rest only where there are
+  // none.
+  const bool has_streams = programs > 1 ? stream_goodput != 0 : run_goodput != run_opaque;
+  std::optional<uint64_t> datagrams = in_datagrams;
+  if (!has_streams && reported && !is_apportioned) datagrams = reported;
+  if (!has_streams && !datagrams && carried_min() == carried_max() && programs == players) return carried();
+  if (!datagrams) return std::nullopt;
+  return std::clamp(plain + std::min(*datagrams, under_way_to), carried(), goodput);
 }
 
 // What those who report the period got in the whole run is known only if they use streams.
@@ -150,6 +155,7 @@ void Loads::add(const Flow& whole, VirtualTime offered_at, VirtualTime done, boo
   if (done != kNever) receiver.finished_to += flow.bytes;
   if (this->period().is_burst()) last_done_ = std::max(last_done_, done);
   if (flow.start >= period.to) return;
+  has_warm_up_ |= flow.start < period.from;
   last_done_ = std::max(last_done_, done);
   if (was_due && done > period.from) receiver.under_way_to += flow.bytes;
   if (offered_at >= period.from && done < period.to) receiver.inside_to += flow.bytes;
@@ -162,6 +168,14 @@ bool Loads::have_all_reported(const Path& folder, std::span<const uint32_t> plac
   return places.size() < 2 || std::ranges::all_of(places, has);
 }
 
+bool Loads::is_straddled(HostId host) const {
+  const Period& period = this->period().measured;
+  return std::ranges::any_of(HostOutages(context().experiment, host).pauses, [&](const Period& pause) {
+    const auto spans = [&](VirtualTime end) { return pause.from < end && end <= pause.to; };
+    return pause.from < last_done_ && ((has_warm_up_ && spans(period.from)) || spans(period.to));
+  });
+}
+
 std::optional<std::string> Loads::read_reports() {
   const auto players = players_of(context().experiment);
   std::vector<uint8_t> is_bad(hosts_.size());
@@ -169,10 +183,12 @@ std::optional<std::string> Loads::read_reports() {
     if (text.empty()) return;
     Host& host = hosts_[id];
     const auto rows = sum_of_rows(text, host.run_goodput);
-    host.reported_by_some = rows.value_or(Report{}).in_period;
-    if (rows && have_all_reported(folder, players[id])) host.take_report(rows->in_period, rows->in_run);
-    if (rows) host.in_datagrams = reported_in_datagrams(folder, players[id], host.run_goodput);
     is_bad[id] = rows ? 0 : 1;
+    host.is_straddled = is_straddled(id);
+    if (!rows || host.is_straddled) return;
+    host.reported_by_some = rows->in_period;
+    if (have_all_reported(folder, players[id])) host.take_report(rows->in_period, rows->in_run);
+    host.in_datagrams = reported_in_datagrams(folder, players[id], host.run_goodput);
   });
   const size_t id = std::ranges::find(is_bad, 1) - is_bad.begin();
   if (id == hosts_.size()) return std::nullopt;
@@ -217,12 +233,13 @@ void Loads::write_table() const {
   }
   TableFile table(
       context().files, kLoadTableName,
-      "host,offered_bytes,goodput_bytes,carried_bytes,run_received_bytes,run_opaque_bytes,received_bytes");
+      "host,offered_bytes,goodput_bytes,carried_bytes,run_received_bytes,run_opaque_bytes,received_bytes,"
+      "straddled");
   for (HostId id = 0; id < hosts_.size(); ++id) {
     const Host& host = hosts_[id];
-    const auto goodput = host.new_bytes(!players[id].empty(), programs[id] > players[id].size());
-    table.add_row("{},{},{},{},{},{},{}\n", id, offered_to(id), goodput ? std::to_string(*goodput) : "",
-                  host.carried(), host.run_goodput, host.run_opaque, host.goodput);
+    const auto goodput = host.new_bytes(players[id].size(), programs[id]);
+    table.add_row("{},{},{},{},{},{},{},{:d}\n", id, offered_to(id), goodput ? std::to_string(*goodput) : "",
+                  host.carried(), host.run_goodput, host.run_opaque, host.goodput, host.is_straddled);
   }
   table.flush();
 }

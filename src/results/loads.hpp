@@ -5,6 +5,9 @@
 // carried.csv, or else the share that flows had of its goodput in the whole run. That share is sound only
 // for streams, which hold no repeats. So without a report, other goodput gives a figure only if the bounds
 // all but meet. Where only the players of streams are silent, the two ways are joined.
+//
+// Players go by when they read bytes. So a host's reports are set aside if a pause has held bytes back across
+// either end of the period.
 #pragma once
 
 #include "results/load_figures.hpp"
@@ -35,13 +38,14 @@ class Loads : public LoadFigures {
     uint64_t reported_by_some = 0;
     std::optional<uint64_t> in_datagrams;  // without `reported`: by all its players of those
     bool is_apportioned = false;           // `reported` is the period's share of a report on the whole run
+    bool is_straddled = false;
 
     void take_report(uint64_t in_period, uint64_t in_run);
     uint64_t estimate() const;
     uint64_t carried_min() const;
     uint64_t carried_max() const { return std::min(goodput, under_way_to); }
     uint64_t carried() const;
-    std::optional<uint64_t> new_bytes(bool has_players, bool has_others) const;
+    std::optional<uint64_t> new_bytes(size_t players, size_t programs) const;
   };
 
   // Empty before the first epoch.
@@ -50,10 +54,12 @@ class Loads : public LoadFigures {
  private:
   // `places` are those of its programs that play flows, and `folder` is the host's.
   virtual bool have_all_reported(const Path& folder, std::span<const uint32_t> places) const;
+  virtual bool is_straddled(HostId host) const;  // by a pause, at an end of the period
   bool is_in_doubt() const;
 
   std::vector<Host> hosts_;
   VirtualTime last_done_;     // of the flows that start before the period ends
+  bool has_warm_up_ = false;  // some start before it
   bool has_goodput_ = false;  // not before the first epoch
 };
 

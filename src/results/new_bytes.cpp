@@ -63,6 +63,12 @@ std::optional<GoodputSample> NewBytes::read_row(HostId host, std::string_view ro
 std::vector<GoodputSample> NewBytes::samples_in(const Segment& records) {
   std::vector<GoodputSample> samples = measurements_of<GoodputSample>(records);
   if (!context_.experiment.traffic) return samples;
+  for (const GoodputSample& sample : samples) {
+    if (sample.basis == Basis::kReport) hosts_[host_of(sample.destination)].has_ring = true;
+    if (sample.basis != Basis::kAwaitsReport) continue;
+    VirtualTime& until = hosts_[host_of(sample.destination)].awaits_until[host_of(sample.source)];
+    until = std::max(until, sample.start + context_.experiment.measure.interval);
+  }
   const auto is_measured = [&](HostId host) {
     return std::ranges::binary_search(context_.experiment.measure.goodput_hosts, host);
   };
@@ -80,7 +86,6 @@ std::vector<GoodputSample> NewBytes::samples_in(const Segment& records) {
     text.erase(0, whole);
   }
   for (const GoodputSample& sample : samples) {
-    if (sample.basis == Basis::kAwaitsReport) hosts_[host_of(sample.destination)].awaits = true;
     if (sample.basis != Basis::kReport) continue;
     Host& host = hosts_[host_of(sample.destination)];
     host.reported += sample.bytes;
@@ -102,11 +107,12 @@ void NewBytes::check_ends(VirtualTime end) {
   struct Flows {
     VirtualTime until;  // the host's crash, or the run's end
     uint64_t finished_bytes = 0;
-    double begun_bytes = 0;  // an endless flow has 2^40
+    double begun_bytes = 0;      // an endless flow has 2^40
+    bool may_have_come = false;  // datagrams came from the sender of one, after its start
   };
   std::map<HostId, Flows> flows_to;
   for (const auto& [id, host] : hosts_) {
-    if (!host.awaits) continue;
+    if (host.awaits_until.empty()) continue;
     const std::vector<Period> crashes = HostOutages(context_.experiment, id).crashes;
     flows_to[id].until = crashes.empty() ? end : std::min(crashes.front().from, end);
   }
@@ -116,15 +122,18 @@ void NewBytes::check_ends(VirtualTime end) {
     if (to == flows_to.end() || flow.is_inside()) return;
     if (flow.id < is_done_.size() && is_done_[flow.id]) to->second.finished_bytes += flow.bytes;
     if (flow.start < to->second.until) to->second.begun_bytes += static_cast<double>(flow.bytes);
+    const auto& senders = hosts_[to->first].awaits_until;
+    const auto sender = senders.find(host_of(flow.src));
+    to->second.may_have_come |= sender != senders.end() && flow.start < sender->second;
   });
   for (const auto& [id, flows] : flows_to) {
     Host& host = hosts_[id];
     const uint64_t known = host.reported + host.in_streams;
     const bool has_crashed = flows.until < end, is_short = known < flows.finished_bytes;
-    const bool may_lack = static_cast<double>(known) < flows.begun_bytes;
+    const bool may_lack = flows.may_have_come && static_cast<double>(known) < flows.begun_bytes;
     host.lacks_end = !host.unfinished_row.empty() ||
                      (has_crashed && (is_short || (host.has_rows && may_lack))) ||
-                     (host.reported == 0 && may_lack);
+                     (host.reported == 0 && !host.has_ring && may_lack);
     if (is_short && !host.lacks_end) {
       distrust(id, fmt::format("lacks {} bytes of its finished flows. Flush each row",
                                flows.finished_bytes - known));

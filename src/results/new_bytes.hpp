@@ -53,11 +53,12 @@ class NewBytes {
 
  private:
   struct Host {
-    VirtualTime newest;  // interval with a report
+    VirtualTime newest;                          // interval with a report
+    std::map<HostId, VirtualTime> awaits_until;  // by sender: the end of its datagrams that need a report
     Bytes unfinished_row;
     uint64_t reported = 0, in_streams = 0;  // over the whole run
     bool has_rows = false;                  // in its file, where they may come late
-    bool awaits = false;                    // it has had datagrams that need a report
+    bool has_ring = false;                  // where they cannot
     bool lacks_end = false;
   };
 

@@ -16,10 +16,12 @@ std::vector<LoadRow> Rules::read_loads(const Record& record) const {
   std::vector<LoadRow> rows;
   TableReader row(
       record.folder / "loads.csv",
-      "host,offered_bytes,goodput_bytes,carried_bytes,run_received_bytes,run_opaque_bytes,received_bytes");
+      "host,offered_bytes,goodput_bytes,carried_bytes,run_received_bytes,run_opaque_bytes,received_bytes,"
+      "straddled");
   while (row.next()) {
     row.expect(row.integer(0) == std::ssize(rows), "host {} should come next", rows.size());
-    rows.push_back({row.integer(1), row.integer(6), row.integer(3), row.integer(4), row.integer(5)});
+    rows.push_back({row.integer(1), row.integer(6), row.integer(3), row.integer(4), row.integer(5),
+                    row.integer(7) != 0});
     const int64_t least = std::max(row.integer(3), row.integer(6) - row.integer(5));
     row.expect(row.text(2).empty() ? row.integer(5) != 0
                                    : row.integer(2) >= least && row.integer(2) <= row.integer(6),
@@ -281,12 +283,17 @@ void Loads::check_carried(const Settings& settings) const {
   const std::vector<LoadRow> rows = record_.rules.read_loads(record_);
   const std::vector<int64_t> offered = offered_by_host();
   const auto players = players_by_host(settings, rows.size());
+  const bool has_pauses = std::ranges::any_of(
+      items_of(settings.at("faults")), [](const YAML::Node& fault) { return fault["pause"].IsDefined(); });
   for (size_t id = 0; id < rows.size(); ++id) {
     const LoadRow& row = rows[id];
     const Host& host = hosts_[id];
     const int64_t most = std::min(row.goodput, host.under_way_to);
-    const std::optional<Report> report =
+    if (row.is_straddled && !has_pauses)
+      throw BadRecord("loads.csv says that h{} paused, but no host does", id);
+    std::optional<Report> report =
         reported_in(record_.folder / fmt::format("hosts/h{}/carried.csv", id), row.run_goodput);
+    if (row.is_straddled) report.reset();
     const int64_t least = std::min(std::max({host.inside_to, report.value_or(Report{}).in_period,
                                              row.goodput + host.finished_to - row.run_goodput}),
                                    most);

@@ -26,6 +26,7 @@ struct LoadRow {
   int64_t goodput = 0;  // as the stack has it: with a player's own headers and repeats
   int64_t carried = 0;
   int64_t run_goodput = 0, run_opaque = 0;
+  bool is_straddled = false;  // its reports do not count
 };
 
 using JobSizes = std::map<std::string, int64_t>;  // how many flows each has, by its class

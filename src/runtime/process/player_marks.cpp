@@ -74,6 +74,7 @@ void mark_udp_port(File& socket, uint16_t port) {
 
 void watch_new_bytes(const File& file, uintptr_t ring) {
   if (!goodput_meter().tabulates()) return;
+  goodput_meter().note_ring();
   forget_new_bytes(file);
   NewBytesWatch*& first = this_host().new_bytes;
   first = arena().create<NewBytesWatch>(NewBytesWatch{&file, this_thread().tid, ring, 0, first});

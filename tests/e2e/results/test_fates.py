@@ -95,6 +95,49 @@ def test_a_report_without_its_end_leaves_cells_empty(lab, kept_rows, more_bytes,
     assert "new_bytes.csv lacks" in str(output.summary["warnings"])
 
 
+@pytest.mark.parametrize("guest, streams", [("transport", "tcp"), ("minimal", "tcp"), ("transport", "rdma")])
+@pytest.mark.parametrize("to", [1, 2])
+def test_a_host_that_sends_datagrams_and_receives_streams_has_their_goodput(lab, guest, streams, to):
+    backgrounds = [{"name": "out", "hosts": 0, "to": to, "sizes": "100kB", "load": 0.3},
+                   {"name": "in", "hosts": 2, "to": 0, "sizes": "1MB", "load": 0.7}]
+    output = lab.run(experiment(
+        program("all", GUESTS / streams, "{index}", "{flows}"),
+        program("all", GUESTS / guest, "{index}", "{flows}", classes=["out"]), topology=RACK,
+        host={"rdma": {}}, traffic={"duration": "2ms", "backgrounds": backgrounds},
+        measure={"goodput": 0, "to": "2ms"}))
+    assert int(output.table("loads.csv")[0]["goodput_bytes"]) == total(output.table("goodput.csv")) > 0
+    slowlight("verify", output.path)
+
+
+@pytest.mark.parametrize("guest, src", [("transport", 2), ("transport", 1), ("sctp", 1), ("minimal", 2)])
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_sender_to_which_no_flow_came_has_no_goodput(lab, guest, src, crashes):
+    ending = {"stop": "1ms", "faults": [{"host": src, "crash": True, "at": "300us"}]}
+    output = lab.run(listing(lab, [(0, 1, 5_000_000, 100), (src, 0, 1000, 400)], guest, topology=RACK,
+                             measure={"goodput": "all", "interval": "20us"},
+                             **(ending if crashes else {"stop": "401us"})))
+    assert {(row["dst"], bool(row["bytes"])) for row in output.table("goodput.csv")} == {("1", True)}
+    assert "new_bytes.csv" not in str(output.summary["warnings"])
+
+
+@pytest.mark.parametrize("guest", ["minimal", "transport", "sctp", "tcp"])
+@pytest.mark.parametrize("at, until, straddles", [(900, 1300, True), (300, 700, True), (600, 700, False)])
+def test_a_pause_over_an_end_of_the_period_leaves_right_loads_or_none(lab, guest, at, until, straddles):
+    period = {"from": "500us", "to": "1100us"}
+    output = lab.run(experiment(
+        program("all", GUESTS / guest, "{index}", "{flows}"), topology=fat_tree(1, 1, 4),
+        traffic={"duration": "1200us", "measure": period,
+                 "backgrounds": [{"name": "a", "hosts": "1-3", "to": 0, "sizes": "100kB", "load": 0.3}]},
+        measure={"goodput": 0, "interval": "20us", **period},
+        faults=[{"host": 0, "pause": True, "at": f"{at}us", "until": f"{until}us"}]))
+    came = total(output.table("goodput.csv"))
+    cell, load = output.table("loads.csv")[0]["goodput_bytes"], output.summary["flows"]["carried_load"]
+    may_be_empty = straddles and guest != "tcp"
+    assert (may_be_empty and not cell) or int(cell) == pytest.approx(came, rel=0.01)
+    assert (may_be_empty and load is None) or load == pytest.approx(8 * came / (400 * 600_000), rel=0.01)
+    slowlight("verify", output.path)
+
+
 def test_an_ipv6_option_is_no_goodput(lab):
     receive = "import socket; s = socket.socket(10, socket.SOCK_DGRAM); s.bind(('::', 9)); s.recv(200)"
     send = ("import socket; s = socket.socket(10, socket.SOCK_DGRAM);"
