@@ -44,9 +44,11 @@ std::string_view name_of_call(uint64_t number) {
   return __builtin_expect(this_host().call_cost < kFruitlessCostMin, 0) != 0;
 }
 
+[[gnu::cold, gnu::noinline]] void pay_before_free_call() { pay_for_instructions(); }
+
 // Only keep_time_moving() needs it exactly, and until the thread has paid, now() may be a horizon.
 [[gnu::always_inline]] inline VirtualTime start_of_call() {
-  if (calls_are_nearly_free()) pay_for_instructions();
+  if (calls_are_nearly_free()) pay_before_free_call();
   return now();
 }
 
