@@ -57,6 +57,7 @@ def test_one_that_is_run_afresh_gets_todays_bundled_programs(lab, old):
     before, after = rows(old("sweep").path), rows(lab.path / "again")
     assert after.keys() == before.keys() and {row["status"] for row in after.values()} == {"complete"}
     changed = [name for name in before if after[name]["digest"] != before[name]["digest"]]
+    changed += [name for name in before if before[name]["slowdown_mean"] != after[name]["slowdown_mean"]]
     assert done.returncode == bool(changed) and all(f"{name} differs" in done.stdout for name in changed)
     for name in before:
         assert played(Output(lab.path / "again" / name)) == played(old(f"sweep/{name}"))
