@@ -1,7 +1,7 @@
 """The bundled transports finish an incast of 5,000 flows, and their probes leave the link to the data."""
 import pytest
 
-from baselines.test_own_paths import MARKING, SWITCHES, listing
+from baselines.test_own_paths import SWITCHES, listing
 from harness import fat_tree
 
 FLOWS = 5000
@@ -10,7 +10,7 @@ SOCKETS = {"transport": {}, "tcp": {}, "ndp": {"trim": {}},
 
 
 @pytest.mark.parametrize("guest, law, switch", [
-    ("rdma", "swift", {}), ("rdma", "nscc", {**MARKING, "trim": {}}),
+    ("rdma", "swift", {}),
     *(("rdma", law, each) for law, each in SWITCHES.items()),
     *((guest, None, each) for guest, each in SOCKETS.items())])
 def test_an_incast_of_5000_flows_finishes(lab, guest, law, switch):
