@@ -170,7 +170,7 @@ void assign(Document& root, std::span<const std::string_view> keys, Document val
 }  // namespace
 
 void overlay(Document& base, const Document& changes) {
-  for (Document change : changes.children) {
+  for (const Document& change : changes.children) {
     Document& old = base.entry(change.key);
     if (old.kind == Kind::kAbsent) old.origin = change.origin;
     if (holds_choices(change.key) && has_entries(change)) {

@@ -1,5 +1,7 @@
 #include "rdma/commands.hpp"
 
+#include "contract/rdma_sockets.hpp"
+
 namespace slowlight::rdma {
 namespace {
 

@@ -13,6 +13,7 @@
 #include "base/check.hpp"
 #include "base/codec.hpp"
 #include "base/compress.hpp"
+#include "base/file.hpp"
 #include "base/model.hpp"
 #include "results/link_columns.hpp"
 #include "results/unchanged_hosts.hpp"

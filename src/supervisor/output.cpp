@@ -1,5 +1,6 @@
 #include "supervisor/output.hpp"
 
+#include <sys/stat.h>
 #include <xxhash.h>
 
 #include <algorithm>
