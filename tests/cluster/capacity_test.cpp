@@ -180,7 +180,7 @@ TEST(Capacity, a_run_that_needs_all_its_machines_survives_late_growth_and_waves_
 }
 
 TEST(Capacity, so_does_one_whose_workers_die_with_their_guests) {
-  const auto [first, count] = seeds(60);
+  const auto [first, count] = seeds(200);  // 89 and 196 need a spread by memory after an even one
   for (uint64_t seed = first; seed < first + count; ++seed) {
     TightCluster cluster(seed, seed % 4 < 2 ? Scarce::kMemory : Scarce::kSomethingUnseen);
     cluster.kill_whole_workers();

@@ -136,8 +136,10 @@ bool Coordinator::blame_share_of_lost(WorkerId worker, PartitionId partition) {
       !(is_widened || (was_short_handed && (is_tight || come_back || moves_.is_spread()))))
     return false;
   const auto earlier = attempts_.take_wait();
-  if (earlier) gathering_.await_all_for(settings_.policy.failure_timeout * (1 << 2 * *earlier));
-  return earlier.has_value();
+  if (!earlier) return false;
+  workers_.recall_dropouts();  // whose losses may have had the same cause
+  gathering_.await_all_for(settings_.policy.failure_timeout * (1 << 2 * *earlier));
+  return true;
 }
 
 void Coordinator::on_lost(WorkerId worker, const std::string& cause, WallDuration silence) {
@@ -146,7 +148,7 @@ void Coordinator::on_lost(WorkerId worker, const std::string& cause, WallDuratio
   const bool is_failure = phase_ == Phase::kGathering ? needs_in_move(worker) : assigned.has_value();
   bool is_excused = false;
   if (is_failure && phase_ < Phase::kEnding) {
-    moves_.forget_tries();
+    moves_.allow_tries_again();
     is_excused = blame_share_of_lost(worker, *assigned);
     if (!is_excused) note_dropout(worker);
   }

@@ -115,6 +115,8 @@ class RunWorkers {
   // Those follow the ranked ones.
   std::vector<WorkerId> live(Recall recall) const;
   void recall(std::span<const WorkerId> ids);
+  // Also those that are away just now.
+  void recall_dropouts();
 
   // Which of that worker and its peer, if any, has been given work by a move and has yet to commit some.
   std::optional<WorkerId> on_trial(WorkerId id, const std::string& peer) const;

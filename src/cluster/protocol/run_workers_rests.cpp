@@ -92,4 +92,8 @@ void RunWorkers::recall(std::span<const WorkerId> ids) {
   }
 }
 
+void RunWorkers::recall_dropouts() {
+  for (auto& [lineage, dropouts] : dropouts_) dropouts.rests_until = {};
+}
+
 }  // namespace slowlight

@@ -1,6 +1,7 @@
 #include "cluster/protocol/widener.hpp"
 
 #include <algorithm>
+#include <array>
 
 namespace slowlight {
 namespace {
@@ -27,14 +28,16 @@ bool Widener::widen(const Failure& failure, uint32_t most, RunWorkers::Recall re
     return false;
   const std::vector<MachineInfo> machines = machines_of(live);
   if (!partitioner_.can_hold(machines, 0)) return false;
-  for (const auto& [way, words] : {std::pair(Spreading::kEvenly, "evenly"),
-                                   {Spreading::kByMemory, "by their memory"},
-                                   {Spreading::kByProcessIds, "by their process ids"}}) {
+  auto ways =
+      std::to_array<std::pair<Spreading, const char*>>({{Spreading::kEvenly, "evenly"},
+                                                        {Spreading::kByMemory, "by their memory"},
+                                                        {Spreading::kByProcessIds, "by their process ids"}});
+  std::ranges::stable_sort(ways, {}, [&](const auto& way) { return tries_[{live.size(), way.first}].count; });
+  for (const auto& [way, words] : ways) {
+    Tries& tries = tries_[{live.size(), way}];
     const bool may_help = way == Spreading::kEvenly && (live.size() > team.size() || is_in_shift);
-    if (tried_.contains({live.size(), way}) ||
-        (!may_help && !partitioner_.lightens(*partition, way, machines, place)))
-      continue;
-    tried_.emplace(live.size(), way);
+    if (tries.is_spent || (!may_help && !partitioner_.lightens(*partition, way, machines, place))) continue;
+    tries = {.count = tries.count + 1, .is_spent = true};
     log_.notify(fmt::format("the share of {} may have been too large, so all {} workers share the hosts {}",
                             workers_.name(failed), live.size(), words));
     workers_.recall(live);

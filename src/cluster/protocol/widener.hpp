@@ -6,6 +6,8 @@
 // while, and four times as long each further time, since what they use between two epochs' ends is not seen.
 #pragma once
 
+#include <map>
+
 #include "cluster/protocol/run_services.hpp"
 #include "cluster/protocol/run_workers.hpp"
 
@@ -29,8 +31,13 @@ class Widener {
   // Before a division among `wanted`. Returns whether those are known to be too few, and there are more.
   bool make_room(uint32_t wanted, uint32_t most);
 
-  // What was tried says nothing any more: the run has got past it, or has other workers.
-  void forget_tries() { tried_.clear(); }
+  // The run has got past what was tried.
+  void forget_tries() { tries_.clear(); }
+
+  // The run has other workers, or the same again. So each way may help after all, the least tried first.
+  void allow_tries_again() {
+    for (auto& [way, tries] : tries_) tries.is_spent = false;
+  }
 
   // So nothing may move for the sake of speed.
   bool is_spread() const { return left_s_ > 0; }
@@ -39,6 +46,11 @@ class Widener {
   bool on_epoch(double wall_s);
 
  private:
+  struct Tries {
+    uint32_t count = 0;
+    bool is_spent = false;
+  };
+
   std::vector<MachineInfo> machines_of(std::span<const WorkerId> ids) const;
 
   double stay_s_;
@@ -46,7 +58,7 @@ class Widener {
   Partitioner& partitioner_;
   RunLog& log_;
   double left_s_ = 0;
-  std::set<std::pair<size_t, Spreading>> tried_;  // among so many
+  std::map<std::pair<size_t, Spreading>, Tries> tries_;  // among so many
 };
 
 }  // namespace slowlight
