@@ -6,3 +6,5 @@
 - **Fix:** see [resumed-old-run-passes-old-players-for-todays](resumed-old-run-passes-old-players-for-todays.md).
 - **Test:** `StoredInputs.an_unfinished_run_cannot_go_on_with_such_a_kernel`.
 - **Cost:** the same.
+
+The case's script can still exit with 1. If the old run was killed before it wrote `experiment.yaml`, the refusal adds that file, which the command that it advises needs. Nothing else is added or changed.
