@@ -1,6 +1,7 @@
 #include "sweep/listing.hpp"
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <set>
 #include <span>
@@ -100,14 +101,18 @@ std::map<std::string, std::map<std::string, std::string>> figures_of_sweep(const
   const size_t digest = std::ranges::find(header, "digest") - header.begin();
   const size_t kind =
       std::find(header.begin() + std::min(digest, header.size()), header.end(), "class") - header.begin();
-  // The time in calls follows the depth of the programs' paths, which a pack rewrites.
-  const std::set<std::string> incidental = {"wall_s", "cpu_s", "call_ns", "saturated_ns"};
+  // Those that a model derives from the flows. The hosts' time in calls, say, follows the paths that a pack
+  // rewrites.
+  const auto is_derived = [](const std::string& name) {
+    return std::ranges::any_of(std::array{"slowdown", "ideal", "goodput", "load"},
+                               [&](const char* word) { return name.find(word) != name.npos; });
+  };
   std::map<std::string, std::map<std::string, std::string>> figures;
   for (const Row& row : std::span(rows).subspan(1)) {
     const bool has_group = kind + 1 < row.size() && !row[kind].empty();
     const std::string group = has_group ? fmt::format(" ({} {})", row[kind], row[kind + 1]) : "";
     for (size_t column = digest + 1; column < std::min(row.size(), header.size()); ++column) {
-      if (!row[column].empty() && !incidental.contains(header[column]))
+      if (!row[column].empty() && is_derived(header[column]))
         figures[row[0]][header[column] + (column > kind ? group : "")] = row[column];
     }
   }
