@@ -14,6 +14,7 @@ Each fixed bug has a page in `bugs/`. [The README](../README.md#known-issues) li
 Of the new finds, 38 came from three independent tests of be98bc9b by models, one from CI, and 33 from five independent tests of the fixes.
 **The fixes caused 25 of those 33, wholly or in part.** Two of the 25 are open: `finished-ranks-crash-voids-the-job` and `bare-spin-between-processes-is-slow`. Each is smaller than the bug whose fix caused it.
 
+Of the 499 scripts of earlier bugs, 497 were right on 1d4ad43e beside a run of CI. The other two were right three times each on a calmer machine.
 On cec4cace, 266 of the 270 scripts were run, and all gave what the README says but [`old-linux-run-without-epochs-is-failed`](bugs/old-linux-run-without-epochs-is-failed.md). The four largest were left out.
 
 ## Fixes that failed
@@ -67,6 +68,7 @@ A second model found these, and they are not yet restored.
 | `test_all_take_part_if_the_first_team_lacks_memory`; `retreats > 0` in the simulation | A first team that fails; a shrink that is not taken back |
 | `stopped_player`; `test_a_standby_waits_for_room_for_its_term` | It holds no real player of a release; it stops at new progress, and not at the end. |
 
+`test_workers_take_their_share_again_when_a_cut_heals` also accepts `frozen` if its own firewall keeps `status` from a worker that stays at work, which failed 5 of 27 runs. A second model refused a first, weaker edit, and proposed this one.
 One tolerance in the tests of `tcp`'s carried bytes went from 1e-6 to 1e-3. The edits of tests after 3a707764 had no second reader.
 
 ## What the targets still lack
