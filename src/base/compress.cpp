@@ -92,11 +92,17 @@ Bytes compress(ByteView bytes, Effort effort) {
   });
 }
 
-Bytes compress_in_parts(ByteView bytes, Bytes head) {
-  if (bytes.size() <= kPartBytes) return std::move(head) + compress(bytes);
-  std::vector<Bytes> frames((bytes.size() - 1) / kPartBytes + 1);
-  side_by_side(frames.size(),
-               [&](size_t part) { frames[part] = compress(bytes.substr(part * kPartBytes, kPartBytes)); });
+Bytes compress_in_parts(ByteView bytes, Bytes head, std::span<const size_t> cuts) {
+  std::vector<ByteView> parts;
+  for (size_t done = 0; parts.empty() || done < bytes.size(); done += parts.back().size()) {
+    while (!cuts.empty() && cuts.front() <= done) cuts = cuts.subspan(1);
+    parts.push_back(
+        bytes.substr(done, cuts.empty() ? kPartBytes : std::min(cuts.front() - done, kPartBytes)));
+  }
+  std::vector<Bytes> frames(parts.size());
+  side_by_side(
+      parts.size(), [&](size_t part) { frames[part] = compress(parts[part]); },
+      bytes.size() <= kPartBytes ? 1 : std::min(bytes.size() / kPartBytes + 1, busy_threads()));
   size_t size = head.size();
   for (const Bytes& frame : frames) size += frame.size();
   head.reserve(size);
@@ -120,13 +126,16 @@ Bytes decompress(ByteView frame, size_t bytes_max) {
   const unsigned long long size = ZSTD_findDecompressedSize(frame.data(), frame.size());
   if (size >= ZSTD_CONTENTSIZE_ERROR || size > bytes_max) throw Error("compressed data has a damaged header");
   Bytes bytes(size, '\0');
-  // That has checked every frame's header and length. A short frame makes one part with all that follow.
+  // That has checked every frame's header and length. Short frames make one part with those that follow.
   std::vector<std::pair<std::span<char>, ByteView>> parts;
   std::span<char> room = bytes;
   while (room.size() > kPartBytes) {
-    const size_t plain = ZSTD_getFrameContentSize(frame.data(), frame.size());
-    if (plain < kPartBytes || plain >= room.size()) break;
-    const size_t packed = ZSTD_findFrameCompressedSize(frame.data(), frame.size());
+    size_t plain = 0, packed = 0;
+    while (plain < kPartBytes) {
+      plain += ZSTD_getFrameContentSize(frame.data() + packed, frame.size() - packed);
+      packed += ZSTD_findFrameCompressedSize(frame.data() + packed, frame.size() - packed);
+    }
+    if (plain >= room.size()) break;
     parts.emplace_back(room.first(plain), frame.substr(0, packed));
     room = room.subspan(plain);
     frame.remove_prefix(packed);

@@ -13,8 +13,9 @@ enum class Effort : int8_t { kOrdinary = 1, kHasty = -3 };
 // With a checksum.
 Bytes compress(ByteView bytes, Effort effort = Effort::kOrdinary);
 
-// The same after `head`. Many megabytes are cut into frames, which threads share.
-Bytes compress_in_parts(ByteView bytes, Bytes head = {});
+// The same after `head`. A new frame begins at each of `cuts`, which ascend, and every few megabytes. Threads
+// share those if there are many megabytes.
+Bytes compress_in_parts(ByteView bytes, Bytes head = {}, std::span<const size_t> cuts = {});
 
 // From `at` on, the bytes are likely to repeat those at the last hint with the same key.
 struct RepeatHint {

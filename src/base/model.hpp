@@ -11,6 +11,6 @@ inline constexpr uint32_t kModel = 15;
 // The layouts of the committed records. A release that changes a field of the settings or of a segment takes
 // the next number, and leaves a reader for the last one in src/earlier.
 inline constexpr int kInputsFormat = 4;
-inline constexpr int kSegmentFormat = 3;
+inline constexpr int kSegmentFormat = 4;
 
 }  // namespace slowlight

@@ -3,8 +3,9 @@
 #include <algorithm>
 
 #include "base/codec.hpp"
+#include "base/compress.hpp"
 #include "contract/tcp_sample.hpp"
-#include "results/link_columns.hpp"
+#include "earlier/link_columns.hpp"
 #include "results/measurements.hpp"
 #include "results/polling.hpp"
 #include "results/segment.hpp"
@@ -183,6 +184,7 @@ void convert(Segment& segment, const char* stored_kind, const char* kind) {
   for (const Stored& record : records) add_measurement(segment, record.today(), kind);
 }
 
+// Format 3 has the same layout.
 Segment decode_format_2(ByteView content) {
   auto [segment, links, drops, trace] = decode<StoredSegment<LinkColumns, Drop, TraceEvent>>(content);
   segment.links = links.audits();
@@ -209,10 +211,12 @@ Segment decode_format_1(ByteView content) {
 }  // namespace
 
 Segment unpack_any_segment(ByteView bytes) {
-  for (const int format : {1, 2}) {
+  for (const int format : {1, 2, 3}) {
     if (!bytes.starts_with(fmt::format("slowlight segment {} ", format))) continue;
-    if (const auto content = segment_content(bytes, format))
-      return format == 1 ? decode_format_1(*content) : decode_format_2(*content);
+    const auto body = segment_body(bytes, format);
+    if (!body) break;
+    const Bytes content = decompress(*body, kSegmentBytesMax);
+    return format == 1 ? decode_format_1(content) : decode_format_2(content);
   }
   return unpack_segment(bytes);
 }

@@ -1,4 +1,4 @@
-// Reads the segments of earlier models: format 1 up to model 5, and format 2 up to model 10.
+// Reads the segments of earlier models: format 1 up to model 5, 2 up to model 10, and 3 of model 14.
 #pragma once
 
 #include "results/records.hpp"

@@ -34,14 +34,17 @@ Audit::Audit(const OutputContext& context)
 
 // A link without a record agrees as it did before, unless packets were then on its wire.
 void Audit::check_links(const Segment& records) const {
+  const auto failure = [&](uint64_t link, uint64_t sent, uint64_t found) {
+    return Error("the audit failed at {} ns: the two ends of {} disagree ({} packets sent, {} found)",
+                 to_ns(records.end), context_.topology.link_name(LinkId(link)), sent, found);
+  };
+  Receipts excess = records.receipts;  // over what the senders imply
   const auto check_link = [&](const LinkAudit& change) {
     Tally sent = links_[change.link].sent, found = links_[change.link].received;
     sent += change.sent;
     (found += change.received) += change.on_wire;
-    if (found == sent) return;
-    throw Error("the audit failed at {} ns: the two ends of {} disagree ({} packets sent, {} found)",
-                to_ns(records.end), context_.topology.link_name(LinkId(change.link)), sent.packets,
-                found.packets);
+    if (found.packets != sent.packets) throw failure(change.link, sent.packets, found.packets);
+    excess.add(change.link, found.checksum - sent.checksum);
   };
   auto loaded = loaded_.begin();
   for (const LinkAudit& change : records.links) {
@@ -51,6 +54,12 @@ void Audit::check_links(const Segment& records) const {
     check_link(change);
   }
   for (; loaded != loaded_.end(); ++loaded) check_link({.link = *loaded});
+  if (excess == Receipts{}) return;
+  for (const LinkAudit& change : records.links) {
+    const uint64_t packets = links_[change.link].sent.packets + change.sent.packets;
+    if (excess.sum * change.link == excess.by_link) throw failure(change.link, packets, packets);
+  }
+  throw Error("the audit failed at {} ns: the two ends of several links disagree", to_ns(records.end));
 }
 
 void Audit::check(const Segment& records) {
@@ -85,9 +94,11 @@ void Audit::check(const Segment& records) {
   for (const LinkId id : loaded_) links_[id].on_wire = {};
   loaded_.clear();
   for (const LinkAudit& change : records.links) {
-    links_[change.link].sent += change.sent;
-    links_[change.link].received += change.received;
-    links_[change.link].on_wire = change.on_wire;
+    LinkAudit& link = links_[change.link];
+    link.sent += change.sent;
+    link.on_wire = change.on_wire;
+    link.received = {link.received.packets + change.received.packets,
+                     link.sent.checksum - link.on_wire.checksum};  // as the receipts have shown
     if (change.on_wire != Tally{}) loaded_.emplace_back(change.link);
   }
   hosts_ = std::move(hosts);

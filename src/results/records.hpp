@@ -63,6 +63,28 @@ struct LinkAudit {
   bool operator==(const LinkAudit&) const = default;
 };
 
+// Stands for the checksums of what links have received, which a stored segment lacks. Those are most of a
+// large run's records, since a link into a split switch has a share in every partition. Once an epoch's
+// segments are joined, each follows from its link's other tallies, unless the two ends disagree. These sums
+// tell whether any do, as surely as a checksum does, and which if it is one. Those of separate records add
+// up.
+struct Receipts {
+  using Plain = void;
+  uint64_t sum = 0;      // of the checksums, each times an odd number, so that no single error vanishes
+  uint64_t by_link = 0;  // the same, each times its link too
+
+  void add(uint64_t link, uint64_t checksum) {
+    const uint64_t weighted = (mix(link + kGoldenRatio) | 1) * checksum;
+    *this += {weighted, weighted * link};
+  }
+  Receipts& operator+=(const Receipts& other) {
+    sum += other.sum;
+    by_link += other.by_link;
+    return *this;
+  }
+  bool operator==(const Receipts&) const = default;
+};
+
 struct Drop {
   using Plain = void;
   VirtualTime time;
@@ -150,6 +172,7 @@ struct Segment {
   uint64_t packets_queued = 0;  // in switches at `end`, counted by looking: neither on a wire nor dropped
   std::vector<HostTotals> hosts;
   std::vector<LinkAudit> links;
+  Receipts receipts;  // of the checksums that `links` lack
   std::vector<Drop> drops;
   std::vector<TraceEvent> trace;
   std::vector<WindowRecord> windows;
@@ -167,11 +190,8 @@ struct Segment {
   // Moves in the records of another part of the same epoch: a thread's, or a partition's.
   void absorb(Segment&& part);
 
-  void serialize(auto& archive) { serialize_with(archive, links); }
-
-  // With some other form of `links`.
-  void serialize_with(auto& archive, auto& audits) {
-    archive(start, end, packets_queued, hosts, audits, drops, trace, windows, file_ops, completions,
+  void serialize(auto& archive) {
+    archive(start, end, packets_queued, hosts, links, receipts, drops, trace, windows, file_ops, completions,
             unsupported_calls, measurements);
   }
 };

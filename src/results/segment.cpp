@@ -15,25 +15,22 @@
 #include "base/compress.hpp"
 #include "base/file.hpp"
 #include "base/model.hpp"
-#include "results/link_columns.hpp"
+#include "results/record_columns.hpp"
 #include "results/unchanged_hosts.hpp"
 
 namespace slowlight {
 namespace {
 
-constexpr size_t kSegmentBytesMax = size_t{64} << 30;
-
-struct PackedSegment {
-  Segment segment;
-  LinkColumns links;
-
-  void serialize(auto& archive) { segment.serialize_with(archive, links); }
-};
+// What follows the columns.
+void code_rest(auto&& archive, auto& segment) {
+  archive(segment.start, segment.end, segment.packets_queued, segment.windows, segment.file_ops,
+          segment.unsupported_calls, segment.measurements);
+}
 
 constexpr ByteView kPrivateEnding = " private\n";
 
-Bytes header_for(int format, ByteView frame, bool is_private) {
-  return fmt::format("slowlight segment {} {:016x}{}", format, XXH3_64bits(frame.data(), frame.size()),
+Bytes header_for(int format, ByteView body, bool is_private) {
+  return fmt::format("slowlight segment {} {:016x}{}", format, XXH3_64bits(body.data(), body.size()),
                      is_private ? kPrivateEnding : "\n");
 }
 
@@ -110,6 +107,12 @@ void sort_records(std::vector<T>& records, const auto& key) {
   records = std::move(dealt);
 }
 
+void add_to(LinkAudit& sum, const LinkAudit& part) {
+  sum.sent += part.sent;
+  sum.received += part.received;
+  sum.on_wire += part.on_wire;
+}
+
 // Leaves one record for each link that carried anything, by link.
 void add_up(std::vector<LinkAudit>& links) {
   sort_records(links, [](const LinkAudit& part) { return std::tuple(part.link); });
@@ -120,11 +123,39 @@ void add_up(std::vector<LinkAudit>& links) {
       links[kept++] = part;
       continue;
     }
-    links[kept - 1].sent += part.sent;
-    links[kept - 1].received += part.received;
-    links[kept - 1].on_wire += part.on_wire;
+    add_to(links[kept - 1], part);
   }
   links.resize(kept);
+}
+
+// As gather(). With more records than links, a table of all links is less work than to sort them.
+void gather_links(std::vector<Segment>& parts) {
+  uint64_t count = 0, last = 0;
+  for (const Segment& part : parts) {
+    count += part.links.size();
+    for (const LinkAudit& audit : part.links) last = std::max(last, audit.link);
+  }
+  if (parts.size() == 1 || last >= count) return gather(parts, &Segment::links);
+  std::vector<LinkAudit> sums(last + 1);
+  for (uint64_t link = 0; link <= last; ++link) sums[link].link = link;
+  for (Segment& part : parts) {
+    for (const LinkAudit& audit : std::exchange(part.links, {})) add_to(sums[audit.link], audit);
+  }
+  parts[0].links = std::move(sums);
+}
+
+Receipts all_receipts(const Segment& segment) {
+  Receipts receipts = segment.receipts;
+  for (const LinkAudit& audit : segment.links) receipts.add(audit.link, audit.received.checksum);
+  return receipts;
+}
+
+// One of them may have been stored by a release that kept every checksum.
+bool have_same_links(const Segment& a, const Segment& b) {
+  const auto stored = [](const LinkAudit& audit) {
+    return LinkAudit{audit.link, audit.sent, {audit.received.packets}, audit.on_wire};
+  };
+  return std::ranges::equal(a.links, b.links, {}, stored, stored) && all_receipts(a) == all_receipts(b);
 }
 
 // A host that only one side lists is not compared here: its partition may have left it out as unchanged.
@@ -166,6 +197,7 @@ void Segment::absorb(Segment&& part) {
   packets_queued += part.packets_queued;
   append(hosts, part.hosts);
   append(links, part.links);
+  receipts += part.receipts;
   append(drops, part.drops);
   append(trace, part.trace);
   append(windows, part.windows);
@@ -188,37 +220,44 @@ void put_in_order(Segment& segment) {
     std::ranges::stable_sort(segment.file_ops, {}, &FileOp::host);
 }
 
+// A header, the Receipts, which `verify` reads, and the compressed content.
 Bytes pack_segment(const Segment& segment) {
   Bytes content;
   content.reserve(room_for(segment));
-  Encoder encoder(content);
-  LinkColumns links(segment.links);
-  const_cast<Segment&>(segment).serialize_with(encoder, links);  // as the library itself does to save
-  const Bytes frame = compress_in_parts(content);
-  return header_for(kSegmentFormat, frame, writes_private_bytes(segment.file_ops)) + frame;
+  std::vector<size_t> cuts;
+  ColumnWriter columns(content, cuts);
+  write_columns(columns, segment);
+  code_rest(Encoder(content), segment);
+  const Bytes body = compress_in_parts(content, encode(all_receipts(segment)), cuts);
+  return header_for(kSegmentFormat, body, writes_private_bytes(segment.file_ops)) + body;
 }
 
 bool is_private_segment(ByteView bytes) {
   return bytes.substr(0, bytes.find('\n') + 1).ends_with(kPrivateEnding);
 }
 
-std::optional<Bytes> segment_content(ByteView bytes, int format) {
-  const ByteView frame = bytes.substr(bytes.find('\n') + 1);
-  if (!bytes.starts_with(header_for(format, frame, is_private_segment(bytes)))) return std::nullopt;
-  return decompress(frame, kSegmentBytesMax);
+std::optional<ByteView> segment_body(ByteView bytes, int format) {
+  const ByteView body = bytes.substr(bytes.find('\n') + 1);
+  if (!bytes.starts_with(header_for(format, body, is_private_segment(bytes)))) return std::nullopt;
+  return body;
 }
 
 Segment unpack_segment(ByteView bytes) {
-  const auto content = segment_content(bytes, kSegmentFormat);
-  if (!content) throw Error("a segment is damaged, or comes from a later release");
-  auto packed = decode<PackedSegment>(*content);
-  packed.segment.links = packed.links.audits();
-  return std::move(packed.segment);
+  const auto body = segment_body(bytes, kSegmentFormat);
+  if (!body) throw Error("a segment is damaged, or comes from a later release");
+  Segment segment{.receipts = decode<Receipts>(body->substr(0, sizeof(Receipts)))};
+  const Bytes content = decompress(body->substr(sizeof(Receipts)), kSegmentBytesMax);
+  ColumnReader columns(content);
+  read_columns(columns, segment);
+  Decoder rest(columns.unread());
+  code_rest(rest, segment);
+  if (rest.remaining() != 0) throw DecodeError("a segment has {} bytes too many", rest.remaining());
+  return segment;
 }
 
 Segment merge_segments(std::vector<Segment> parts) {
   CHECK(!parts.empty());
-  gather(parts, &Segment::links);
+  gather_links(parts);
   gather(parts, &Segment::drops);
   gather(parts, &Segment::trace);
   gather(parts, &Segment::file_ops);
@@ -238,7 +277,7 @@ std::optional<std::string> first_difference(const Segment& committed, const Segm
   std::optional<HostId> host = first_different_totals(committed, replayed);
   if (!host) host = first_different_writer(committed, replayed);
   if (host) return fmt::format("h{} sent, received or wrote something else", *host);
-  if (committed.links != replayed.links) return "a link carried other packets";
+  if (!have_same_links(committed, replayed)) return "a link carried other packets";
   if (encode(committed.drops) != encode(replayed.drops)) return "other packets were dropped";
   if (checksum_of_all_hosts(committed) != checksum_of_all_hosts(replayed))
     return "a host sent, received or wrote something else";

@@ -13,7 +13,7 @@ namespace slowlight {
 // quick.
 void put_in_order(Segment& segment);
 
-// Versioned, compressed and checksummed.
+// Versioned, compressed and checksummed. The checksums of what links received go into its `receipts`.
 Bytes pack_segment(const Segment& segment);
 
 // Whether a packed one holds bytes of a file that not all may read.
@@ -22,8 +22,10 @@ bool is_private_segment(ByteView bytes);
 // Throws Error if the bytes are damaged or of another format than today's.
 Segment unpack_segment(ByteView bytes);
 
-// Its encoding. Nothing if the bytes are damaged or of another format.
-std::optional<Bytes> segment_content(ByteView bytes, int format);
+// What follows its header. Nothing if the bytes are damaged or of another format.
+std::optional<ByteView> segment_body(ByteView bytes, int format);
+
+inline constexpr size_t kSegmentBytesMax = size_t{64} << 30;  // before compression
 
 // Joins the segments of one epoch, in an order that does not depend on the placement.
 Segment merge_segments(std::vector<Segment> parts);

@@ -1,6 +1,7 @@
 // Reads committed/ far enough to tell that `resume` and `replay` would find all of it: the chain of
 // manifests, the segments that each lists, and the copies of the files that programs read. Each epoch must
-// start from the very state in which the last one ended, and the last end in that of hosts.csv.
+// start from the very state in which the last one ended, and the last end in that of hosts.csv and
+// links.csv.
 #include <fcntl.h>
 #include <unistd.h>
 #include <xxhash.h>
@@ -12,7 +13,9 @@
 #include "base/codec.hpp"
 #include "base/compress.hpp"
 #include "base/random.hpp"
+#include "base/side_by_side.hpp"
 #include "verify/checks.hpp"
+#include "verify/segments.hpp"
 
 namespace slowlight::verify {
 namespace {
@@ -94,6 +97,8 @@ class Committed {
     const auto [last, epochs] = check_epochs(run.id);
     if (last.has_seams() && last.at_end.hosts != hash_of_hosts())
       throw BadRecord("hosts.csv is not what the committed epochs come to");
+    if (received_.is_known && received_.sum != received_sum_of(record_.links))
+      throw BadRecord("links.csv.zst does not have what the committed epochs received");
     check_copies(without_closed_precautions(run.pins));
     check_answers(run);
     if (record_.summary.status == "complete" && !last.ending)
@@ -105,10 +110,6 @@ class Committed {
  private:
   struct OtherEnd : BadRecord {
     using BadRecord::BadRecord;
-  };
-  struct Part {
-    std::string file;
-    uint64_t offset = 0, bytes = 0;
   };
 
   // Returns the last, and how many there are. A `resume` that was stopped may have taken a longer history,
@@ -129,7 +130,9 @@ class Committed {
     }
   }
 
-  std::pair<StoredManifest, int64_t> check_chain(uint64_t previous, const Replacements& replaced) {
+  std::pair<StoredManifest, int64_t> check_chain(uint64_t previous, const Replacements& replaced) try {
+    constexpr size_t kEpochsAtOnce = 256;
+    received_ = {};
     StoredManifest last;
     int64_t epochs = 0;
     for (TableReader row(record_.folder / "epochs.csv", "epoch,start_ns,end_ns"); row.next(); ++epochs) {
@@ -147,10 +150,14 @@ class Committed {
       } catch (const BadRecord& error) {
         throw OtherEnd("{}", error.what());
       }
-      check_segments(last);
+      if (unread_.emplace_back(last); unread_.size() == kEpochsAtOnce) check_segments();
       check_copies(last.pins);
     }
+    check_segments();
     return {last, epochs};
+  } catch (const BadRecord&) {
+    check_segments();  // The earliest damage is named.
+    throw;
   }
 
   static void expect_whole(bool condition, std::string_view name) {
@@ -182,7 +189,7 @@ class Committed {
         uint64_t offset = 8 + length;
         for (const auto& [name, bytes] : parse<std::vector<std::pair<std::string, uint64_t>>>(
                  content_of(path.string(), read_part({path, 8, length})))) {
-          if (offset <= size && bytes <= size - offset) joined_.emplace(name, Part{path, offset, bytes});
+          if (offset <= size && bytes <= size - offset) joined_.emplace(name, FilePart{path, offset, bytes});
           offset += bytes;
         }
       } catch (const BadRecord&) {
@@ -191,7 +198,7 @@ class Committed {
   }
 
   // Short if it cannot be read.
-  static Bytes read_part(const Part& part) {
+  static Bytes read_part(const FilePart& part) {
     Bytes bytes(part.bytes, '\0');
     const Fd file = open_file(part.file, O_RDONLY);
     bytes.resize(std::max<ssize_t>(0, pread(file.get(), bytes.data(), bytes.size(), off_t(part.offset))));
@@ -277,22 +284,33 @@ class Committed {
     return sum;
   }
 
-  void check_segments(const StoredManifest& manifest) {
+  void check_segments() {
+    const std::vector<StoredManifest> epochs = std::exchange(unread_, {});
+    std::vector<std::optional<ReceivedSum>> sums(epochs.size());
+    side_by_side(epochs.size(), [&](size_t index) { sums[index] = check_segments(epochs[index]); });
+    for (const std::optional<ReceivedSum>& sum : sums) {
+      if (!sum) closed_ = "a private file that a program wrote";
+      received_.add(sum.value_or(ReceivedSum{.is_known = false}));
+    }
+  }
+
+  // Nothing if this user may not read them.
+  std::optional<ReceivedSum> check_segments(const StoredManifest& manifest) const {
     const std::string name =
         fmt::format("{:06}-{}-{:08x}.segments", manifest.epoch(), manifest.incarnation, manifest.nonce);
-    if (!joined_.contains(name) && access((folder_ / name).c_str(), R_OK) != 0 &&
-        (errno == EACCES || has_closed_joined_)) {
-      closed_ = "a private file that a program wrote";
-      return;
-    }
-    const auto is_sound = [&](ByteView rest) {
-      for (const auto& [bytes, expected] : manifest.segments) {
-        if (bytes > rest.size() || checksum(rest.substr(0, bytes)) != expected) return false;
-        rest.remove_prefix(bytes);
+    const Path path = folder_ / name;
+    if (!joined_.contains(name) && access(path.c_str(), R_OK) != 0 && (errno == EACCES || has_closed_joined_))
+      return std::nullopt;
+    std::optional<ReceivedSum> sum;
+    if (is_regular_file(path)) try {
+        sum = read_segments({path, 0, file_size(path)}, manifest.segments);
+      } catch (const Error&) {
+        if (!joined_.contains(name)) throw;
       }
-      return rest.empty();
-    };
-    expect_whole(std::ranges::any_of(copies_of(name), is_sound), name);
+    for (auto [part, last] = joined_.equal_range(name); part != last && !sum; ++part)
+      sum = read_segments(part->second, manifest.segments);
+    expect_whole(sum.has_value(), name);
+    return sum;
   }
 
   // The experiment's texts. Since model 11 the record lists their file. It has them too, unless they are
@@ -340,8 +358,10 @@ class Committed {
 
   const Record& record_;
   const Path folder_;
-  std::multimap<std::string, Part> joined_;
+  std::multimap<std::string, FilePart> joined_;
   bool has_closed_joined_ = false;
+  std::vector<StoredManifest> unread_;  // whose segments are yet to be checked
+  ReceivedSum received_;                // of the others
   std::set<std::string> copies_;
   std::string closed_;  // one of their originals
 };

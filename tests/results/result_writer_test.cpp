@@ -8,6 +8,7 @@
 #include "base/scratch_folder.hpp"
 #include "experiment/experiment.hpp"
 #include "results/measurements.hpp"
+#include "results/segment.hpp"
 
 namespace slowlight {
 namespace {
@@ -57,6 +58,20 @@ TEST_F(ResultWriterTest, add_epoch_refuses_a_mistimed_packet_and_keeps_nothing_o
   epoch.links[0].on_wire.add(0, time_from_ps(1'500'001));
   EXPECT_THROW(writer_.add_epoch(epoch, {}), Error);
   EXPECT_EQ(summary(), before);
+}
+
+TEST_F(ResultWriterTest, add_epoch_names_the_link_of_a_stored_receipt_that_is_wrong_in_any_bit) {
+  writer_.add_epoch(first_epoch(), {});
+  Segment epoch{
+      .start = time_from_ns(1000), .end = time_from_ns(2000), .packets_queued = 1, .links = {{.link = 0}}};
+  epoch.links[0].received.add(0, time_from_ns(1500));
+  for (int bit = 0; bit < 64; ++bit) {
+    Segment wrong = epoch;
+    wrong.links[0].received.checksum ^= uint64_t{1} << bit;
+    EXPECT_THAT([&] { writer_.add_epoch(unpack_segment(pack_segment(wrong)), {}); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr("the two ends of h0>")));
+  }
+  writer_.add_epoch(unpack_segment(pack_segment(epoch)), {});
 }
 
 TEST_F(ResultWriterTest, add_epoch_refuses_a_packet_that_vanished_in_a_switch) {

@@ -72,6 +72,14 @@ def test_skew_in_the_record_that_is_always_kept(sampled, tmp_path, change, compl
     assert complaint in doctored(sampled, tmp_path, "skew.csv.zst", change)
 
 
+def test_checksums_that_agree_with_each_other_but_not_with_what_the_far_end_stored(sampled, tmp_path):
+    def agree(rows):
+        row = next(row for row in rows if row["on_wire"] == "0" and row["sent"] != "0")
+        row.update(sent_checksum="1", received_checksum="1")
+
+    assert "what the committed epochs received" in doctored(sampled, tmp_path, "links.csv.zst", agree)
+
+
 def test_a_false_dilation(sampled, tmp_path):
     assert "the dilation was" in doctored(sampled, tmp_path, "epochs.csv",
                                           lambda rows: rows[0].update(dilation=0.01))

@@ -1,22 +1,15 @@
-// The stored form of a segment's link audits, which are most of a large network's segments.
-//
-// A checksum cannot be compressed, but a link's two ends usually have the same one, or a partition has only
-// one end. So each is stored once, and the small numbers lie apart, in columns that compress well.
+// How the segments of formats 2 and 3 hold their links' audits.
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "results/records.hpp"
 
-namespace slowlight {
+namespace slowlight::earlier {
 
 class LinkColumns {
  public:
-  LinkColumns() = default;
-  explicit LinkColumns(std::span<const LinkAudit> audits);
-
-  // Exactly those again, in their order. Throws DecodeError.
+  // Throws DecodeError.
   std::vector<LinkAudit> audits() const;
 
   void serialize(auto& archive) { archive(forms_, steps_, packets_, checksums_); }
@@ -28,4 +21,4 @@ class LinkColumns {
   std::vector<uint64_t> checksums_;  // of each stored tally
 };
 
-}  // namespace slowlight
+}  // namespace slowlight::earlier

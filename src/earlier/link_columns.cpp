@@ -1,9 +1,11 @@
-#include "results/link_columns.hpp"
+#include "earlier/link_columns.hpp"
+
+#include <span>
 
 #include "base/codec.hpp"
 #include "base/varint.hpp"
 
-namespace slowlight {
+namespace slowlight::earlier {
 namespace {
 
 // A form has a bit for each of these that is stored. The others are zero, unless the last bit says otherwise.
@@ -23,22 +25,6 @@ uint64_t number_from_column(std::span<const char>& column) {
 
 }  // namespace
 
-LinkColumns::LinkColumns(std::span<const LinkAudit> audits) {
-  for (uint64_t link = 0; const LinkAudit& audit : audits) {
-    put_number(steps_, audit.link - std::exchange(link, audit.link));
-    const bool is_alike = audit.received == audit.sent;
-    unsigned form = is_alike ? kReceivedAsSent : 0;
-    for (size_t i = 0; i < kTallies.size(); ++i) {
-      const Tally& tally = audit.*kTallies[i];
-      if (tally == Tally{} || (is_alike && &tally == &audit.received)) continue;
-      form |= 1U << i;
-      put_number(packets_, tally.packets);
-      checksums_.push_back(tally.checksum);
-    }
-    forms_.push_back(static_cast<char>(form));
-  }
-}
-
 std::vector<LinkAudit> LinkColumns::audits() const {
   std::vector<LinkAudit> audits;
   audits.reserve(forms_.size());
@@ -56,4 +42,4 @@ std::vector<LinkAudit> LinkColumns::audits() const {
   return audits;
 }
 
-}  // namespace slowlight
+}  // namespace slowlight::earlier
