@@ -39,8 +39,9 @@ class IdealPlay {
         if (--unmet_[waiters_[place]] == 0) make_ready(waiters_[place]);
       }
     }
+    std::ranges::sort(played_.ends, {},
+                      [](const IdealEnd& end) { return std::pair(end.host, end.computation); });
     note_hosts_without_flows();
-    std::ranges::sort(played_.ends, {}, &IdealEnd::host);
     return std::move(played_);
   }
 
@@ -75,8 +76,7 @@ class IdealPlay {
   // See MomentFlows::finish.
   void note_hosts_without_flows() {
     if (played_.ends.empty()) return;
-    const auto end = std::ranges::find(played_.ends, host_of(traffic_.listed.front().src), &IdealEnd::host);
-    if (end == played_.ends.end()) return;
+    const auto end = std::ranges::max_element(played_.ends, {}, &IdealEnd::computation);
     std::vector<bool> has_flows(traffic_.hosts);
     for (const Flow& flow : traffic_.listed)
       has_flows[host_of(flow.src)] = has_flows[host_of(flow.dst)] = true;
@@ -85,7 +85,6 @@ class IdealPlay {
       const auto [begins, ends] = spans_[number];
       if (!has_flows[host] && ends != begins) end->others[host] = std::max(end->others[host], ends);
     }
-    end->is_own = end->others.empty() || waits_of(flows_ + end->computation).computations.size() > 1;
   }
 
   void begin_flow(uint32_t position, VirtualTime time) {

@@ -15,9 +15,8 @@ struct IdealEnd {
   HostId host = 0;
   VirtualTime time;
 
-  // One host's end stands for those of all hosts without flows, and perhaps for nothing else.
+  // The hosts without flows, if it stands for their ends, and not for its own host's.
   std::map<HostId, VirtualTime> others;
-  bool is_own = true;
 };
 
 struct IdealTrace {

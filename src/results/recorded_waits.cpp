@@ -48,7 +48,7 @@ bool RecordedWaits::has_crashed_by(HostId host, VirtualTime time) {
 }
 
 std::optional<HostId> RecordedWaits::find_crashed(const IdealEnd& end) {
-  if (end.is_own && has_crashed_by(end.host, std::min(ends_[end.computation].time, traffic_.stop)))
+  if (end.others.empty() && has_crashed_by(end.host, std::min(ends_[end.computation].time, traffic_.stop)))
     return end.host;
   for (const auto& [host, time] : end.others) {
     if (has_crashed_by(host, time)) return host;

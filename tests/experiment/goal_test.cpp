@@ -185,7 +185,7 @@ TEST_F(Goal, a_rank_without_messages_makes_the_trace_last) {
                       "70\ncalc 50\n}\n"));
   EXPECT_THAT(played(traffic).ends,
               ElementsAre(testing::FieldsAre(testing::_, 0, time_from_ns(120),
-                                             ElementsAre(testing::Pair(2, time_from_ns(120))), false)));
+                                             ElementsAre(testing::Pair(2, time_from_ns(120))))));
 }
 
 TEST_F(Goal, computations_between_receives_have_few_waits) {

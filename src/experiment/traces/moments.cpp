@@ -149,10 +149,13 @@ void MomentFlows::finish() && {
       longest_alone = std::max(longest_alone, computed_until_[host]);
     }
   }
-  if (const NicId first = traffic_.listed.front().src; longest_alone > 0ns)
-    ends[host_of(first)].computations.push_back(
-        ComputationTime::end_of(add({first}, {.delay = longest_alone})));
   for (const auto& [host, waits] : ends) add({.nic = nic_of(host, 0), .ends_job = 1}, waits);
+  if (longest_alone == 0ns) return;
+  // The first flow's source tells the end of the hosts without flows, apart from its own, which its crash
+  // voids.
+  const NicId first = traffic_.listed.front().src;
+  add({.nic = nic_of(host_of(first), 0), .ends_job = 1},
+      {.computations = {ComputationTime::end_of(add({first}, {.delay = longest_alone}))}});
 }
 
 }  // namespace slowlight

@@ -197,8 +197,8 @@ RANKS = """num_ranks 4
 """
 
 
-def run_ranks(lab, *faults, stop="20ms"):
-    (lab.inputs / "step.goal").write_text(RANKS)
+def run_ranks(lab, *faults, stop="20ms", ranks=RANKS):
+    (lab.inputs / "step.goal").write_text(ranks)
     settings = pair(program("0-2", GUESTS / "transport", "{index}", "{flows}"), traffic={"file": "step.goal"},
                     stop=stop, faults=list(faults))
     output = lab.run({**settings, "topology": fat_tree(1, 1, 4)})
@@ -212,6 +212,14 @@ def test_a_job_is_done_only_if_no_rank_has_crashed_before_its_last_computation_e
     summary = run_ranks(lab, fault(host, "crash", at=at)).summary
     assert summary["jobs"][0]["completion_ns"] == (pytest.approx(5 * MS, rel=0.01) if is_done else None)
     assert is_done or f"h{host} crashed before" in " ".join(summary["warnings"])
+
+
+@pytest.mark.parametrize("at, completion_ns", [("500us", None), ("3ms", 5 * MS)])
+def test_the_rank_that_stands_in_for_one_without_flows_may_crash_once_it_is_through(lab, at, completion_ns):
+    ranks = ("num_ranks 3\nrank 0 {\nm: send 9b to 1 tag 0\nc: calc 1000000\n}\n"
+             "rank 1 {\nm: recv 9b from 0 tag 0\n}\nrank 2 {\nc: calc 5000000\n}\n")
+    summary = run_ranks(lab, fault(0, "crash", at=at), ranks=ranks).summary
+    assert summary["jobs"][0]["completion_ns"] == completion_ns
 
 
 def test_no_flow_comes_due_on_a_host_that_is_off(lab):
