@@ -3,7 +3,7 @@
 // Whoever hands bytes to a socket says which arrival brought them, so nothing here knows how a protocol
 // orders or repeats its data. They count while that packet came in, from its first bit to its last. No
 // interval, however short, can then show more than the link carries. ICMP carries no flow, and is in no load.
-// A switch's messages are no goodput.
+// A switch's messages are no goodput, nor are ICMP's that are for the stack: all but replies to echoes.
 #pragma once
 
 #include "contract/headers.hpp"
@@ -26,6 +26,7 @@ struct Bearer {
   contract::FlowKey flow;
   uint16_t packet_bytes;
   uint8_t nic;
+  bool is_echo_reply = false;
 };
 
 // Of a packet or fragment that a socket or a module takes whole.
@@ -45,6 +46,9 @@ struct Payload {
       bytes -= 8 * (body[1] + 1U);
       body += 8 * (body[1] + 1U);
     }
+    if (contract::is_icmp(protocol) && bytes != 0) [[unlikely]]
+      bearer.is_echo_reply = body[0] == (ip.is_ipv6() ? uint8_t{contract::IcmpHeader::kEchoReply6}
+                                                      : uint8_t{contract::IcmpHeader::kEchoReply});
     const bool is_udp = protocol == contract::kProtocolUdp;
     if ((!is_udp && protocol != kProtocolUdpLite) || bytes < sizeof(contract::UdpHeader)) return;
     const auto& udp = contract::header_at<contract::UdpHeader>(body);
@@ -76,7 +80,7 @@ class GoodputMeter {
     if (host_of(bearer.flow.source) >= hosts_) [[unlikely]]
       return;
     if (contract::is_icmp(bearer.flow.protocol)) [[unlikely]]
-      return tabulate(bearer, bytes);
+      return tabulate(bearer, bearer.is_echo_reply ? bytes : 0);
     port_.goodput.opaque_bytes += bytes;
     const uint32_t in_load = place(bearer, bytes, true);
     if (has_others_) [[unlikely]]

@@ -122,6 +122,17 @@ def test_pings_are_no_load(lab, measure):
     assert output.summary["flows"]["carried_load"] == 0
 
 
+@pytest.mark.parametrize("host", [{}, linux()], ids=["model", "linux"])
+@pytest.mark.parametrize("size", [100, 9000])
+def test_of_icmp_only_the_replies_to_a_ping_are_goodput(lab, host, size):
+    output = lab.run(experiment(
+        python(0, "import socket\nsocket.socket(type=socket.SOCK_DGRAM).sendto(bytes(1000), ('h1', 9))"),
+        program(0, "ping", "-c", 1, "-s", size, "h1"), program(1, "sleep", "1"),
+        topology=fat_tree(1, 1, 2, mtu=1500), host=host, measure={"goodput": "all", "interval": "1s"}))
+    slowlight("verify", output.path)
+    assert [(row["dst"], int(row["bytes"])) for row in output.table("goodput.csv")] == [("0", size + 8)]
+
+
 def sctp_end(interleaved):
     return f"""
         import select, socket, struct, time

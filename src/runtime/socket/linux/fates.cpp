@@ -88,6 +88,7 @@ void Fates::judge(uint32_t number, library_fate fate, uint32_t other_number) {
       each.drop.reset();
       each.whole_at = packet->whole_at;
       each.payload.bearer.flow = packet->payload.bearer.flow;
+      each.payload.bearer.is_echo_reply = packet->payload.bearer.is_echo_reply;
       each.is_inside = &each != packet;
     });
   } else if (!packet->drop) {
