@@ -76,7 +76,7 @@ constexpr void for_each_listed(std::string_view listing, const auto& visit) {
 // In place of a link's target: this missing file exists, or this listing leaves out files, and `show` could
 // name them.
 inline constexpr std::string_view kWithheldMark = "withheld";
-// The same, for a missing file that is the user's data, and none of the machine's own.
+// The same, where such a file is the user's data, and none of the machine's own.
 inline constexpr std::string_view kWithheldDataMark = "withheld data";
 
 // Three links that are asked for by paths that no guest's walk gives. See runtime/fs/surroundings.hpp.

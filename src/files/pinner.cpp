@@ -295,7 +295,7 @@ Pinner::Listing Pinner::list(const Path& path) const {
   std::set<std::string> all = visibility_.offered_in(folder);
   all.insert(found.names.begin(), found.names.end());
   std::map<std::string, EntryKind> names;
-  bool is_cut = false, lacks_folder = false;
+  bool is_cut = false, lacks_folder = false, lacks_data = false;
   for (const std::string& name : all) try {
       const Path real = folder / name;
       const bool is_wanted = is_passage ? visibility_.is_asked_for(real) : visibility_.could_list(real);
@@ -312,14 +312,15 @@ Pinner::Listing Pinner::list(const Path& path) const {
       if (sight != Sight::kListed && is_wanted) require_hidden_at_launch(path / name, real);
       is_cut |= sight == Sight::kWithheld;
       lacks_folder |= is_passage && sight == Sight::kReachable && S_ISDIR(original.status.st_mode);
+      lacks_data |= is_passage && visibility_.is_missed_unlisted(real, original.status, sight);
     } catch (const DeadMount&) {  // that is for a guest that goes into it
       if (!found.folders.contains(name)) throw;
       if (is_passage ? visibility_.is_asked_for(folder / name) : visibility_.could_list(folder / name))
         names.emplace(name, EntryKind::kFolder);
     }
   Listing listing;
-  if (is_cut || (lacks_folder && names.empty() && !visibility_.is_under_hide(folder)))
-    listing.mark = is_passage ? contract::kWithheldMark : kPartialMark;
+  if (is_cut || lacks_data || (lacks_folder && names.empty() && !visibility_.is_under_hide(folder)))
+    listing.mark = is_passage ? withheld_mark(lacks_data) : kPartialMark;
   for (const auto& [name, kind] : names) listing.bytes += static_cast<char>(kind) + name + '\0';
   return listing;
 }

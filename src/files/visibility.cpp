@@ -248,6 +248,12 @@ bool Visibility::is_users(const Path& path, mode_t mode) const {
          std::ranges::none_of(installed_, is_around);
 }
 
+bool Visibility::is_missed_unlisted(const Path& path, const struct stat& status, Sight sight) const {
+  return (sight == Sight::kWithheld || sight == Sight::kReachable) && !is_asked_for(path) &&
+         could_list(path) && could_withhold(path) && !is_under_hide(path.parent_path()) &&
+         is_users(path, status.st_mode) && !is_secret(path, status);
+}
+
 // The group's rights are left out where a copy would get another group.
 uint32_t Visibility::private_mode(const Path& path, const struct stat& status) const {
   if ((status.st_mode & S_IROTH) != 0 || S_ISLNK(status.st_mode) || path == experiment_folder_ ||

@@ -79,6 +79,10 @@ class Visibility {
   // neither where each host has its own, nor in a program's installation.
   bool is_users(const Path& path, mode_t mode) const;
 
+  // Whether a passage's listing lacks this entry, though it is the user's and none of those that are hidden
+  // even in a shown folder.
+  bool is_missed_unlisted(const Path& path, const struct stat& status, Sight sight) const;
+
   // The mode that guests see, if it is data that not all may read. Else 0.
   uint32_t private_mode(const Path& path, const struct stat& status) const;
 

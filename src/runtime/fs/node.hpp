@@ -102,7 +102,7 @@ struct Node {
   bool from_launcher = false;  // a file's bytes are still the blob's; a folder shows the launcher's entries
   bool is_made = false;        // its blob, by the worker, as it is read
   bool withheld = false;       // a marker for a file that guests may not see, until that has been reported
-  bool is_data = false;        // that file is the user's, wherever it lies
+  bool is_data = false;        // that file, or one that this folder's listing lacks, is the user's
   bool covers = false;         // a layer below has this name, so its removal must leave a marker
   uint16_t permissions;
   uint32_t references = 0;  // its folder's, and each open file's

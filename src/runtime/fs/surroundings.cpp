@@ -153,10 +153,19 @@ std::string_view as_told(const Node& node, std::string_view path, std::span<char
     path.remove_prefix(std::min(path.size(), deep_path(level_of(*level)).size()));
   }
   link::fail(
-      (text << path << (node.type == NodeType::kFolder ? ", whose files are" : ", which exists but is")
-            << " not shown. List it under `show` if programs may read it, or under `hide` if they must "
+      (text << path
+            << (node.type == NodeType::kFolder ? ", whose files are not all" : ", which exists but is not")
+            << " shown. List it under `show` if programs may read it, or under `hide` if they must "
                "miss it")
           .view());
+}
+
+void check_partial_listing(const Node& folder) {
+  ProcessFiles& files = *current.process->files;
+  const bool is_unasked = files.program->name.starts_with("python") && files.examined_inode == folder.inode &&
+                          std::ranges::count(files.searched_inodes, folder.inode) == 0;
+  if (!is_unasked) fail_for_withheld(folder);
+  files.searched_inodes.push_back(folder.inode);
 }
 
 bool is_real_folder(const Node& parent, std::string_view name) {

@@ -100,7 +100,7 @@ def test_removing_what_no_listing_holds_changes_nothing(lab):
 
 @pytest.mark.parametrize("remove", [lambda at: (at / "b").unlink(), shutil.rmtree])
 def test_a_file_that_an_argument_names_stays_in_its_folders_listing(lab, remove):
-    output = interrupted(lab, "sleep 3; cat ../spare/*", "../spare/a", "../spare/b")
+    output = interrupted(lab, "sleep 3; cat ../spare/*", "../spare/a", "../spare/b", hide=[".."])
     remove(lab.path / "spare")
     slowlight("resume", output.path, *ONE)
     assert output.text(0) == "new a\nnew b\n"
@@ -117,7 +117,7 @@ def test_an_edit_of_a_shown_neighbour_does_not_stop_a_listing_above(lab):
 def test_a_moved_project_goes_on_through_a_link_in_its_place(lab):
     root = lab.path / "project"
     file = project(root, "sleep 3; cat data/b ../traces/deep/b; ls .. ../traces; test ! -e ../none",
-                   files=DATA, show=["../traces"], dilation=1)
+                   files=DATA, show=["../traces"], hide=["../spare"], dilation=1)
     expected = run(file, lab.path / "calm", "--set", "dilation=auto")
     interrupt(lab.spawn("run", file, "-o", root / "out", *ONE, *OFTEN), root / "out")
     root.rename(lab.path / "moved")

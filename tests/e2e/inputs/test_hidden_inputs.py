@@ -138,3 +138,24 @@ def test_a_stored_run_with_other_lists_equals_a_fresh_one(lab, seed):
     changes = [f"--set={key}={value}" for key, value in lists().items()]
     fresh = run(file, lab.path / "fresh", *changes)
     assert run(stored, lab.path / "again", *changes).text(0) == fresh.text(0)
+
+
+PYTHON = "#!/usr/bin/python3\n"
+
+
+@pytest.mark.parametrize("other, script", [
+    ("a.part", "#!/bin/sh\necho ../tools/*.part"), ("a.part", "#!/bin/sh\necho {}/tools/*.part"),
+    ("a/b.part", "#!/bin/sh\necho ../tools/*/b.part"),
+    ("a.part", PYTHON + "import glob\nprint(*glob.glob('../tools/*.part'))"),
+    ("a.part", PYTHON + "import os\nprint(*os.listdir('../tools'))"),
+    ("a.part", PYTHON + "import pathlib\nprint(*pathlib.Path(__file__).parent.glob('*.part'))")])
+def test_a_wildcard_beside_a_script_finds_all_or_stops_the_run(lab, other, script):
+    def launch(output, status, **lists):
+        file = project(lab.path, "../tools/tool", "../tools/tool", **lists,
+                       files={"tools/tool": script.format(lab.path), f"tools/{other}": ""})
+        (lab.path / "tools/tool").chmod(0o755)
+        return run(file, lab.path / output, status=status)
+
+    assert "tools, whose files are not all shown" in launch("stopped", 1).summary["reason"]
+    assert other in launch("shown", 0, show=["../tools"]).text(0)
+    assert other not in launch("hidden", 0, hide=[".."]).text(0)

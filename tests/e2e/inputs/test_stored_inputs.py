@@ -43,7 +43,8 @@ def test_what_was_withheld_can_be_named_or_shown(lab):
                    files={"data/a": "text ", "data/b": ""})
     first = run(file, lab.path / "first", status=1)
     assert "looked for ../data/a" in first.summary["reason"]
-    assert again(lab, first, "--set", "vars.word=../data/a").text(0) == "text a\n"
+    named = again(lab, first, "--set", "vars.word=../data/a", status=1)
+    assert named.text(0) == "text " and "listed ../data" in named.summary["reason"]
     assert again(lab, first, "--set", "show=[../data]").text(0) == "text a\nb\n"
 
 
