@@ -52,6 +52,8 @@ void close_group(Partition& partition, GroupId group, VirtualTime end, Workspace
 
 }  // namespace
 
+void Engine::unpin_caller() { pool_->unpin_caller(); }
+
 void Engine::close_epoch(Segment& segment) {
   Partition& partition = *partition_;
   partition.epoch_start = segment.end;

@@ -134,6 +134,8 @@ class Engine {
   // Adds the fabric's records of the epoch, not the hosts'. Everything before `segment.end` is done and
   // nothing else, and every packet that was exported anywhere has been accepted.
   void close_epoch(Segment& segment);
+  // Before the caller starts threads, which would share its core. Closing and saving do that too.
+  void unpin_caller();
 
   // The state of local elements after close_epoch(), one chunk each, with the bodies that are not foreign.
   // A host's chunk holds the packets on their way to it. A chunk is empty if the element is as at time zero.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,12 +27,17 @@ struct EpochOrder {
   double checkpoint_s = 0;  // what one is likely to cost
   double exchange_s = 0;    // what ends each window, however short that is
 
+  // What the next order's `latest_end` will be, if that epoch is sure to be unpaced. The team may then begin
+  // it, and work for `run_on_s` while the coordinator hears of this one.
+  std::optional<VirtualTime> next_end;
+  double run_on_s = 0;
+
   // No window opens after this time of the steady clock, until it has moved on. Each worker sets its own.
   const std::atomic<WallDuration>* lease_end = nullptr;
 
   void serialize(auto& archive) {
     archive(latest_end, wall_budget_s, dilation, checkpoint, checkpoint_s, exchange_s);
-    archive(overtime_s, usual_dilation);
+    archive(overtime_s, usual_dilation, next_end, run_on_s);
   }
 };
 
@@ -56,7 +62,7 @@ struct EpochCosts {
   double pacing_s = 0;      // holding the dilation
   double checkpoint_s = 0;  // taking one, if it did
   double move_s = 0;        // handing elements over afterwards; zero if it did not
-  double latency_s = 0;     // of one exchange that carries nothing
+  double latency_s = 0;     // of one exchange that carries nothing, as last timed
   double longest_s = 0;     // of one window, with its exchange
   double busy = 0;          // the share of wall_s in which its threads had a task
   bool on_pace = false;     // it held the ordered dilation, within 2%

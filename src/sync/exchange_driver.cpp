@@ -118,7 +118,7 @@ void ExchangeDriver::finish_round(RunningWindow& window, Engine& engine,
 void ExchangeDriver::end_windows(Engine& engine) {
   // Slices from before a shift had other sources.
   if (std::exchange(has_sent_slice_, false)) exchange_.await_early(boundary_.sources());
-  mesh_.carrier().keeps_polling(false);  // A round follows.
+  mesh_.carrier().keeps_polling(false);
   take_imports(engine);
 }
 

@@ -53,6 +53,9 @@ class ExchangeDriver {
 
   // ---- A spell of windows. Each goes through the middle four, in order.
 
+  // Before the first spell of an epoch.
+  void begin_epoch(VirtualTime start) { boundary_.begin_epoch(start); }
+
   void begin_windows(Engine& engine, bool is_paced);
 
   // Returns what the last round brought, which the engine must take as it advances.
@@ -74,7 +77,7 @@ class ExchangeDriver {
   Engine::Imports await_slice(Engine& engine);
   void send_slice(Engine& engine);
 
-  // Gives the engine what the last round brought.
+  // Gives the engine what the last round brought. The carrier's prompt frames must leave before any rest.
   void end_windows(Engine& engine);
 
   // Whether the last round brought packets, which stay undecoded until the next window.

@@ -1,5 +1,7 @@
 #include "sync/partition_run.hpp"
 
+#include "base/check.hpp"
+
 namespace slowlight {
 namespace {
 
@@ -69,10 +71,23 @@ void PartitionRun::close_epoch(EpochResult& result) {
   unchanged_hosts_.remove_from(result.segment);
 }
 
+void PartitionRun::run_on(const EpochOrder& last, const std::function<bool()>& has_order) {
+  if (!last.next_end || plan_.sits_out() || plan_.alone() ||
+      windows_->synchronizer().ending() != Ending::kNone)
+    return;
+  const EpochOrder order{
+      .latest_end = *last.next_end, .wall_budget_s = last.run_on_s, .lease_end = last.lease_end};
+  const pacing::Pacer pacer(order, reached_, costs_->epoch_start(), transport::WallClock::now());
+  Begun& begun = begun_.emplace(Begun{order.latest_end});
+  begun.took = windows_->run_on(pacer, has_order, begun.result);
+  engine_->unpin_caller();
+}
+
 EpochResult PartitionRun::play(const EpochOrder& order, PageStore* pages, bool may_shift) {
-  EpochResult result;
-  result.segment.start = windows_->synchronizer().epoch_end();
-  const pacing::Pacer pacer(order, result.segment.start, costs_->epoch_start(), transport::WallClock::now());
+  CHECK(!begun_ || (begun_->latest_end == order.latest_end && order.dilation == 0));
+  Begun begun = std::exchange(begun_, std::nullopt).value_or(Begun{});
+  EpochResult result = std::move(begun.result);
+  const pacing::Pacer pacer(order, reached_, costs_->epoch_start(), transport::WallClock::now() - begun.took);
   windows_->run_epoch(pacer, result);
   if ((order.checkpoint || may_shift) && windows_->synchronizer().ending() == Ending::kNone)
     windows_->join_switches();
@@ -86,7 +101,6 @@ EpochResult PartitionRun::play(const EpochOrder& order, PageStore* pages, bool m
     }
     result.costs.checkpoint_s = to_seconds(transport::WallClock::now() - start);
   }
-  // Otherwise they have just met, and the next order waits for all of them anyway.
   if (pacer.is_paced() || order.checkpoint || result.ending != Ending::kNone)
     windows_->wait_out(pacer, result.costs);
   costs_->end_epoch(result.segment, result.costs);

@@ -66,6 +66,10 @@ class PartitionRun {
   // epoch, unless the run ends or some host cannot be saved. Its time is then in the costs.
   EpochResult run_epoch(const EpochOrder& order, PageStore* pages = nullptr, const Shift* shift = nullptr);
 
+  // All partitions at once, after an epoch whose order was `last`. If that allows it, the team begins the
+  // next, and returns once all have the order for that, or have gone as far as they may.
+  void run_on(const EpochOrder& last, const std::function<bool()>& has_order);
+
   // Before it begins. The run then ends there at the latest, and programs get no SIGTERM.
   void cut_at(VirtualTime time) { cut_ = time; }
 
@@ -121,6 +125,12 @@ class PartitionRun {
   std::unique_ptr<Engine> engine_;
   std::unique_ptr<WindowLoop> windows_;
   std::unique_ptr<CostMeter> costs_;
+  struct Begun {
+    VirtualTime latest_end;
+    WallDuration took{};
+    EpochResult result;
+  };
+  std::optional<Begun> begun_;  // the epoch that awaits its order
   UnchangedHosts unchanged_hosts_;
   std::optional<const Traffic*> has_left_;       // the team in the last epoch, and still has its hosts
   transport::WallClock::time_point idle_since_;  // while it sits out: when its last epoch ended

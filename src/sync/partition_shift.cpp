@@ -149,10 +149,7 @@ void PartitionRun::end_epoch(EpochResult& result, const Shift* shift) {
   }
   reached_ = outcome.end;
   const auto start = plan_.sits_out() ? idle_since_ : costs_->epoch_start();
-  const auto send_all = [&] {
-    carrier_.wait_until([&] { return carrier_.has_sent_prompt_frames(); }, transport::Wait::kAlone);
-  };
-  if (!outcome.shifts) return send_all();
+  if (!outcome.shifts) return carrier_.send_prompt_frames();
 
   transport::CompactReader::require(shift != nullptr);
   Luggage own = std::move((*packed)[plan_.partition]);
@@ -163,7 +160,7 @@ void PartitionRun::end_epoch(EpochResult& result, const Shift* shift) {
     givers.insert(plan_.team[plan_.placement.owners[element]]);
   givers.erase(plan_.partition);
   for (const PartitionId giver : givers) await_luggage(giver, own);
-  send_all();
+  carrier_.send_prompt_frames();
   shift_to(*shift, std::move(own), outcome);
   malloc_trim(0);  // or the luggage would still count as the worker's
   idle_since_ = plan_.sits_out() ? transport::WallClock::now() : costs_->epoch_start();

@@ -7,6 +7,9 @@ namespace {
 
 constexpr WallDuration kWindowWall = pacing::Stride::kWindowWall;
 
+// Timing an empty round takes two, so it waits for as many windows as there have been, or for this many.
+constexpr uint64_t kWindowsPerTiming = 256;
+
 window::Synchronizer::Rules rules_of(const PartitionPlan& plan, VirtualTime cut) {
   const Experiment& experiment = plan.experiment;
   return {std::min(experiment.stop, cut),
@@ -93,12 +96,11 @@ std::optional<RunningWindow> WindowLoop::open(const pacing::Pacer& pacer, EpochC
   return RunningWindow{*window, now};
 }
 
-void WindowLoop::note_computed(RunningWindow& window, VirtualTime reached, const pacing::Pacer& pacer) const {
+void WindowLoop::note_computed(RunningWindow& window) const {
   window.computed_at = transport::WallClock::now();
   window.own = local_share();
   gait_.tell(window.own);
   window.own.compute_us = (window.compute_time() + untold_time_) / 1us;
-  if (pacer.over_budget(reached, window.computed_at)) window.own.flags |= window::Share::kOverBudget;
 }
 
 void WindowLoop::judge_gait(const RunningWindow& window) {
@@ -160,39 +162,67 @@ void WindowLoop::compute_rest(RunningWindow& window) {
   ++overlaps_;
 }
 
-// Each window is computed, shipped, and ended by a round.
-void WindowLoop::run_together(const pacing::Pacer& pacer, SkewRecord& skew, EpochResult& result) {
-  driver_.begin_windows(engine_, pacer.is_paced());
-  while (auto opened = open(pacer, result.costs)) {
-    RunningWindow& window = *opened;
-    const bool is_sliced = plan_.can_work_ahead() && driver_.exchange().works_ahead();
-    const auto goals = is_sliced ? slicer_.open(window.floor) : window::Slicer::Goals{};
-    const bool has_rest = compute(window, goals);
-    note_computed(window, window.cap, pacer);
-    driver_.end_sending(window, engine_);
-    skew.add_window(window.floor, window.cap, std::min(next_, window.earliest_imported));
-    times_.next_ns = to_ns(next_ = window.own.next);
+// It is computed, shipped, and ended by a round.
+void WindowLoop::run_window(RunningWindow& window, const pacing::Pacer& pacer, EpochResult& result,
+                            const std::function<void()>& add_votes) {
+  const bool is_sliced = plan_.can_work_ahead() && driver_.exchange().works_ahead();
+  const auto goals = is_sliced ? slicer_.open(window.floor) : window::Slicer::Goals{};
+  const bool has_rest = compute(window, goals);
+  note_computed(window);
+  add_votes();
+  driver_.end_sending(window, engine_);
+  skew_->add_window(window.floor, window.cap, std::min(next_, window.earliest_imported));
+  times_.next_ns = to_ns(next_ = window.own.next);
 
-    if (forms_) forms_->send_census();
-    driver_.post_round(window, engine_);
-    note_sent(window, result.costs);
-    if (has_rest) compute_rest(window);
-    if (goals.ahead) work_ahead(window, *goals.ahead);
-    untold_time_ = window.overlap_time;
-    driver_.finish_round(window, engine_, [this] {
-      if (forms_) forms_->hear_arrivals();
+  if (forms_) forms_->send_census();
+  driver_.post_round(window, engine_);
+  note_sent(window, result.costs);
+  if (has_rest) compute_rest(window);
+  if (goals.ahead) work_ahead(window, *goals.ahead);
+  untold_time_ = window.overlap_time;
+  driver_.finish_round(window, engine_, [this] {
+    if (forms_) forms_->hear_arrivals();
+  });
+  if (forms_) forms_->hear_census(window.total.next);
+  // None of what has come is earlier than the next window's floor.
+  if (goals.ahead || driver_.has_imports()) times_.next_ns = to_ns(window.total.next);
+  judge_gait(window);
+  stride_.on_window(window.total.compute_us * 1us, pacer.is_paced());
+  result.costs.critical_s += window.total.compute_us * 1e-6;
+  result.costs.exchange_s +=
+      to_seconds(transport::WallClock::now() - window.computed_at - window.overlap_time);
+  close(window, result);
+}
+
+void WindowLoop::run_together(const pacing::Pacer& pacer, EpochResult& result) {
+  driver_.begin_windows(engine_, pacer.is_paced());
+  while (auto window = open(pacer, result.costs)) {
+    run_window(*window, pacer, result, [&] {
+      if (pacer.over_budget(window->cap, window->computed_at))
+        window->own.flags |= window::Share::kOverBudget;
     });
-    if (forms_) forms_->hear_census(window.total.next);
-    // None of what has come is earlier than the next window's floor.
-    if (goals.ahead || driver_.has_imports()) times_.next_ns = to_ns(window.total.next);
-    judge_gait(window);
-    stride_.on_window(window.total.compute_us * 1us, pacer.is_paced());
-    result.costs.critical_s += window.total.compute_us * 1e-6;
-    result.costs.exchange_s +=
-        to_seconds(transport::WallClock::now() - window.computed_at - window.overlap_time);
-    close(window, result);
   }
   driver_.end_windows(engine_);
+}
+
+// Once all have the order, the spell of windows simply goes on in run_epoch().
+WallDuration WindowLoop::run_on(const pacing::Pacer& pacer, const std::function<bool()>& has_order,
+                                EpochResult& result) {
+  const auto start = transport::WallClock::now();
+  begin_epoch(pacer, result);
+  driver_.begin_windows(engine_, /*is_paced=*/false);
+  while (auto window = open(pacer, result.costs)) {
+    run_window(*window, pacer, result, [&] {
+      if (!has_order()) window->own.flags |= window::Share::kLacksOrder;
+      if (pacer.over_budget(window->cap, window->computed_at)) window->own.flags |= window::Share::kHasRunOn;
+    });
+    has_run_on_ = window->total.has(window::Share::kHasRunOn);
+    if (!window->total.has(window::Share::kLacksOrder)) return transport::WallClock::now() - start;
+    if (has_run_on_) break;
+  }
+  driver_.end_windows(engine_);
+  carrier_.send_prompt_frames();
+  return transport::WallClock::now() - start;
 }
 
 // Windows that pass quickly run into each other, without a stop between them. Returns the last one's cap.
@@ -222,7 +252,9 @@ void WindowLoop::run_alone(const pacing::Pacer& pacer, EpochResult& result) {
   while (auto opened = open(pacer, result.costs)) {
     RunningWindow& window = *opened;
     carrier_.poll();  // throws if the door has closed
-    note_computed(window, advance_alone(window, pacer), pacer);
+    const VirtualTime reached = advance_alone(window, pacer);
+    note_computed(window);
+    if (pacer.over_budget(reached, window.computed_at)) window.own.flags |= window::Share::kOverBudget;
     times_.next_ns = to_ns(window.own.next);
     window.total = window.own;
     result.costs.critical_s += to_seconds(window.compute_time());
@@ -242,19 +274,45 @@ bool WindowLoop::agree_to_go_on(const pacing::Pacer& pacer) {
          synchronizer_.ending() == Ending::kNone;
 }
 
-void WindowLoop::run_epoch(const pacing::Pacer& pacer, EpochResult& result) {
-  SkewRecord skew{plan_.self, plan_.placement.partitions};
-  VirtualTime latest_end = pacer.first_end();
-  do {
-    synchronizer_.begin_epoch(latest_end);
-    plan_.alone() ? run_alone(pacer, result) : run_together(pacer, skew, result);
-    latest_end = pacer.further_end(synchronizer_.epoch_end());
-  } while (agree_to_go_on(pacer));
-  add_measurement(result.segment, skew);
-  if (plan_.alone()) return;
+// Without another window, which may be as long as the whole budget.
+void WindowLoop::end_if_over_budget(const pacing::Pacer& pacer) {
+  window::Share vote;
+  if (pacer.over_budget(synchronizer_.cap(), transport::WallClock::now()))
+    vote.flags = window::Share::kOverBudget;
+  if (driver_.round(vote).has(window::Share::kOverBudget)) synchronizer_.end_at_cap();
+}
+
+void WindowLoop::time_round() {
   const auto start = transport::WallClock::now();
   driver_.round();
-  result.costs.latency_s = to_seconds(transport::WallClock::now() - start);
+  latency_s_ = to_seconds(transport::WallClock::now() - start);
+  next_timing_ = windows_ + std::min(windows_, kWindowsPerTiming);
+}
+
+void WindowLoop::begin_epoch(const pacing::Pacer& pacer, EpochResult& result) {
+  driver_.begin_epoch(result.segment.start = synchronizer_.epoch_end());
+  synchronizer_.begin_epoch(pacer.first_end());
+  skew_ = {plan_.self, plan_.placement.partitions};
+}
+
+// An unpaced epoch ends with its last window's round, unless an empty one is to be timed.
+void WindowLoop::run_epoch(const pacing::Pacer& pacer, EpochResult& result) {
+  if (!skew_) begin_epoch(pacer, result);
+  if (std::exchange(has_run_on_, false)) end_if_over_budget(pacer);
+  for (;; synchronizer_.begin_epoch(pacer.further_end(synchronizer_.epoch_end()))) {
+    plan_.alone() ? run_alone(pacer, result) : run_together(pacer, result);
+    if (!pacer.is_paced() || !agree_to_go_on(pacer)) break;
+  }
+  add_measurement(result.segment, *std::exchange(skew_, std::nullopt));
+  if (plan_.alone()) return;
+  windows_ += result.costs.windows;
+  if (pacer.is_paced()) {
+    time_round();
+  } else if (windows_ >= next_timing_) {
+    driver_.round();  // flushes out the bodies that are still on their way
+    time_round();
+  }
+  result.costs.latency_s = latency_s_;
 }
 
 // All end the epoch together, or a partition that was delayed would stay behind the others' pace. They meet a

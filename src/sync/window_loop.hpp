@@ -21,6 +21,12 @@ class WindowLoop {
 
   // All partitions at once: runs an epoch's windows. The synchronizer then tells how and when it ended.
   void run_epoch(const pacing::Pacer& pacer, EpochResult& result);
+
+  // Before that, or not at all: runs its first windows, until every partition `has_order` or any is over the
+  // pacer's budget. Returns the time for which it worked.
+  WallDuration run_on(const pacing::Pacer& pacer, const std::function<bool()>& has_order,
+                      EpochResult& result);
+
   const window::Synchronizer& synchronizer() const { return synchronizer_; }
 
   // The windows so far that were partly computed during their rounds.
@@ -49,15 +55,21 @@ class WindowLoop {
   void compute_rest(RunningWindow& window);
   void compute_slice(const RunningWindow& window, VirtualTime goal, const Engine::Imports& imports);
   void work_ahead(RunningWindow& window, VirtualTime goal);
-  void note_computed(RunningWindow& window, VirtualTime reached, const pacing::Pacer& pacer) const;
+  void note_computed(RunningWindow& window) const;
   void judge_gait(const RunningWindow& window);
   void note_sent(const RunningWindow& window, EpochCosts& costs);
   void close(const RunningWindow& window, EpochResult& result);
 
-  void run_together(const pacing::Pacer& pacer, SkewRecord& skew, EpochResult& result);
+  void begin_epoch(const pacing::Pacer& pacer, EpochResult& result);
+  // `add_votes` gets each window once it is computed.
+  void run_window(RunningWindow& window, const pacing::Pacer& pacer, EpochResult& result,
+                  const std::function<void()>& add_votes);
+  void run_together(const pacing::Pacer& pacer, EpochResult& result);
   void run_alone(const pacing::Pacer& pacer, EpochResult& result);
   VirtualTime advance_alone(const RunningWindow& window, const pacing::Pacer& pacer);
   bool agree_to_go_on(const pacing::Pacer& pacer);
+  void end_if_over_budget(const pacing::Pacer& pacer);
+  void time_round();
 
   const PartitionPlan& plan_;
   transport::Carrier& carrier_;
@@ -72,6 +84,10 @@ class WindowLoop {
   transport::WallClock::duration untold_time_{};  // computed since the last share, so it counts in the next
   transport::WallClock::time_point first_opened_at_;  // of the epoch's windows
   uint64_t overlaps_ = 0, slices_ = 0;
+  std::optional<SkewRecord> skew_;          // of the epoch that has been begun
+  uint64_t windows_ = 0, next_timing_ = 0;  // of an empty round, after so many windows
+  double latency_s_ = 0;
+  bool has_run_on_ = false;  // for all the time that it might
   window::Synchronizer synchronizer_;
   std::unique_ptr<FormKeeper> forms_;  // null unless the plan changes_form()
 };

@@ -67,13 +67,17 @@ class Carrier {
   virtual void allow_spinning() {}
 
   // Whether this partition will go on waiting here until its peers have what it sends. Only then can a
-  // carrier recover from loss by itself. After saying no, wait for has_sent_prompt_frames() before resting.
+  // carrier recover from loss by itself. After saying no, send_prompt_frames() before resting.
   virtual void keeps_polling(bool /*does*/) {}
 
   // These read and write: what is ready, until `done`, and until a time.
   virtual void poll() = 0;
   virtual void wait_until(const std::function<bool()>& done, Wait how) = 0;
   virtual void sleep_until(WallClock::time_point time) = 0;
+
+  void send_prompt_frames() {
+    wait_until([this] { return has_sent_prompt_frames(); }, Wait::kAlone);
+  }
 
   // Set before the first poll or wait. Gets each frame's content, one at a time for each peer. It may send.
   std::function<void(PartitionId from, ByteView content)> on_frame;

@@ -64,7 +64,9 @@ void Observer::audit(const Segment& epoch) {
   }
   EXPECT_TRUE(on_wire == unreceived_);
   size_t delivered = 0;
-  for (const ToyHost& host : hosts_) delivered += host.arrivals().size();
+  for (const ToyHost& host : hosts_)  // which may be in the next epoch by now
+    delivered +=
+        std::ranges::count_if(host.arrivals(), [&](const auto& got) { return got.time < epoch.end; });
   uint64_t messages = 0;
   for (const SwitchTotals& totals : measurements_of<SwitchTotals>(epoch))
     messages += totals.sent - totals.received;

@@ -109,8 +109,19 @@ TEST(Pacer, an_unpaced_epoch_runs_on_where_exchanges_are_slow_but_only_while_it_
   EXPECT_NEAR(unpaced_s(0.0002, 1000), 1, 0.01);
   EXPECT_NEAR(unpaced_s(0.003, 1000), 2.7, 0.01);
   EXPECT_NEAR(unpaced_s(0.05, 1000), 4, 0.01);
-  EXPECT_NEAR(unpaced_s(0.05, 2000), 2.5, 0.01);
+  EXPECT_NEAR(unpaced_s(0.05, 1500), 4, 0.01);
+  EXPECT_NEAR(unpaced_s(0.05, 5000), 3.25, 0.01);
   EXPECT_NEAR(unpaced_s(0.05, 1000, /*epoch_s_max=*/1.5), 1.5, 0.01);
+}
+
+TEST(Pacer, one_lucky_epoch_does_not_cut_the_next_ones_short) {
+  pacing::Overtime overtime(3s);
+  for (const double wall_s : {1.0, 0.5, 1.1})
+    overtime.observe(1ms, std::array{EpochCosts{.compute_s = wall_s, .latency_s = 0.05}});
+  EpochOrder order{.wall_budget_s = 1};
+  overtime.grant(order, 100);
+  EXPECT_FALSE(
+      pacing::Pacer(order, kTimeZero, {}, {}).over_budget(kTimeZero + 3ms, pacing::Pacer::WallTime(3s)));
 }
 
 TEST(Pacer, no_sliver_of_a_last_epoch_is_left) {

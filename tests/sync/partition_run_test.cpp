@@ -37,9 +37,9 @@ TEST(PartitionRun, every_schedule_of_a_random_network_keeps_the_promises) {
   std::set<std::string> seen;
   for (uint64_t seed = 0; seed < seeds_or(10); ++seed)
     seen.merge(expect_promises_kept(random_scenario(seed, Features::kAll), seed, 1));
-  EXPECT_THAT(seen,
-              testing::IsSupersetOf({"alone", "one step", "several steps", "another shape", "restore", "loss",
-                                     "reordering", "pause", "lost datagrams", "shift", "another team"}));
+  EXPECT_THAT(seen, testing::IsSupersetOf({"alone", "one step", "several steps", "another shape", "restore",
+                                           "loss", "reordering", "pause", "lost datagrams", "shift",
+                                           "another team", "late order", "prompt order"}));
 }
 
 TEST(PartitionRun, every_schedule_of_a_flood_keeps_the_promises) {

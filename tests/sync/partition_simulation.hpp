@@ -47,6 +47,7 @@ class Simulation {
         random_(seed),
         shifts_(mix(seed, 1)),
         teams_(mix(seed, 2)),
+        runs_on_(mix(seed, 3)),
         experiment_(with_any_sync(scenario.experiment)),
         layout_(experiment_, scenario.topology),
         hosts_(scenario.make_hosts()),
@@ -104,6 +105,16 @@ class Simulation {
     return order;
   }
 
+  // The toy hosts cannot go back, so nothing runs on from a checkpoint.
+  EpochOrder order_after(const EpochOrder& last) {
+    EpochOrder order = next_order();
+    if (last.next_end) std::tie(order.latest_end, order.dilation) = std::pair(*last.next_end, 0);
+    if (order.checkpoint || runs_on_.below(3) == 0) return order;
+    order.next_end = std::min<VirtualTime>(order.latest_end + 1ns * (1 + runs_on_.below(30'000)), kNever);
+    order.run_on_s = runs_on_.below(2) == 0 ? 0.003 : 1;
+    return order;
+  }
+
   // From the last checkpoint to a later one, or to the end.
   void run_incarnation() {
     placement::Placement placement =
@@ -150,8 +161,12 @@ class Simulation {
                           checkpoint_.empty() ? "start" : "restore",
                           runs[first]->exchange().has_one_step() ? "one step" : "several steps"});
     const bool had_one_step = runs[first]->exchange().has_one_step();
+    EpochOrder order;
+    bool is_late = false;  // the order, so that the team has come to rest before it
     do {
-      const EpochOrder order = next_order();
+      const EpochOrder last = std::exchange(order, order_after(order));
+      const bool was_late = std::exchange(is_late, order.next_end && runs_on_.below(2) == 0);
+      if (last.next_end) outcome_.seen.insert(was_late ? "late order" : "prompt order");
       std::vector<EpochResult> results(runs.size());
       std::optional<PartitionRun::Shift> shift;
       if (placement.partitions > 1 && shifts_.below(3) == 0)
@@ -159,7 +174,12 @@ class Simulation {
       if (shift) shift->placement.cut = placement.cut;
       network.run(
           [&](PartitionId id) {
+            if (uint32_t windows = id % 3; !was_late)
+              runs[id]->run_on(last, [&] { return windows == 0 || --windows == 0; });
             results[id] = runs[id]->run_epoch(order, stores[id], shift ? &*shift : nullptr);
+            if (!is_late) return;
+            if (!runs[id]->plan().sits_out()) bound = runs[id]->plan().skew_bound;  // after a shift
+            runs[id]->run_on(order, [] { return false; });
           },
           check);
       const EpochCosts costs = results[first].costs;
@@ -177,7 +197,7 @@ class Simulation {
         outcome_.seen.insert("shift");
       }
       // The next incarnation gets them from here.
-      if (has_same_team) {
+      if (has_same_team && !is_late) {
         EXPECT_EQ(costs.shape, runs[first]->exchange().shape_name());
       }
       EXPECT_EQ(costs.parks_bodies, runs[first]->exchange().parks_bodies());
@@ -228,7 +248,7 @@ class Simulation {
   }
 
   bool works_ahead_;
-  Random random_, shifts_, teams_;
+  Random random_, shifts_, teams_, runs_on_;
   Experiment experiment_;
   Layout layout_;
   std::vector<ToyHost> hosts_;

@@ -98,14 +98,25 @@ bool EpochDriver::has_committed_full_length() const {
   return first_full_ && *first_full_ < run_.committer.history().epochs.size();
 }
 
+// The last epoch must come to its end by itself, since programs are then told to stop.
+VirtualTime EpochDriver::end_of_replayed(EpochNumber epoch) const {
+  const Manifest& manifest = run_.committer.history().epochs[epoch];
+  return manifest.end + (manifest.ending ? 1ms : 0ms);
+}
+
+// Of the epoch after one that ends by `end`, if that is known now and it will be unpaced.
+std::optional<VirtualTime> EpochDriver::next_end(VirtualTime end) const {
+  if (next_epoch_ + 1 < replay_until_) return end_of_replayed(next_epoch_ + 1);
+  const bool is_open = run_.committer.latest_end(has_replay_left() ? end : reached_) == kNever;
+  return is_open && dilation_.target() == 0 ? std::optional(kNever) : std::nullopt;
+}
+
 void EpochDriver::order() {
   CHECK(is_between_epochs());
   const Incarnation incarnation = run_.assignment.incarnation();
   message::RunEpoch run{.epoch = next_epoch_, .replay = has_replay_left()};
   if (run.replay) {
-    // The last epoch must come to its end by itself, since programs are then told to stop.
-    const Manifest& manifest = run_.committer.history().epochs[run.epoch];
-    run.order.latest_end = manifest.end + (manifest.ending ? 1ms : 0ms);
+    run.order.latest_end = end_of_replayed(run.epoch);
   } else {
     run.order.latest_end = run_.committer.latest_end(reached_);
     run.order.wall_budget_s = std::min(to_seconds(budget_), run_.checkpoints.epoch_s_max());
@@ -117,6 +128,9 @@ void EpochDriver::order() {
     if (!first_full_ && length_s >= to_seconds(full_budget_)) first_full_ = run.epoch;
     budget_ = std::min(2 * budget_, full_budget_);
   }
+  run.order.next_end = next_end(run.order.latest_end);
+  run.order.run_on_s =
+      std::min(to_seconds(run.replay ? full_budget_ : budget_), run_.checkpoints.epoch_s_max()) / 2;
   const double likely_s =
       run.replay ? replay_s_until(run.epoch + 1) : run.order.wall_budget_s + run.order.overtime_s;
   const bool is_due = run_.moves.on_order() || run_.checkpoints.is_due();

@@ -62,6 +62,8 @@ class EpochDriver {
   double workers_cpu_s() const { return workers_cpu_s_; }
 
  private:
+  VirtualTime end_of_replayed(EpochNumber epoch) const;
+  std::optional<VirtualTime> next_end(VirtualTime end) const;
   void add_own_findings(std::span<EpochCosts> all) const;
   double wall_s_of(std::span<const EpochCosts> all);
   void name_slow_disk(const pacing::Diagnosis& diagnosis);

@@ -28,7 +28,7 @@ class Session {
 
   // From time zero, if there is no checkpoint.
   virtual void start(std::shared_ptr<FetchedCheckpoint> checkpoint, Done done) = 0;
-  // `pages` is given if the order asks for a checkpoint.
+  // `pages` is given if the order asks for a checkpoint. `done` is called again if it fails in running on.
   virtual void run_epoch(const EpochOrder& order, PageStore* pages, std::shared_ptr<EpochResult> result,
                          Done done) = 0;
   // Before run_epoch(): that epoch is to end in a shift. EpochCosts::move_s then tells whether it did.

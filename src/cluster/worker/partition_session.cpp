@@ -59,14 +59,30 @@ void PartitionSession::load_inputs() {
 }
 
 void PartitionSession::on_thread(std::function<void()> work, Done done) {
+  ++jobs_;
   resting_ = false;
   auto told = [&clock = surroundings_.warmer.idle_clock(), work = std::move(work)] {
     const IdleClock::Work at_work(&clock);
     work();
   };
   thread_.run(std::move(told), [this, done = std::move(done)](const JobResult& result) {
-    resting_ = true;
+    resting_ = --jobs_ == 0;
     done(result.error);
+  });
+}
+
+// Several of these may be queued, and only the first failure is told.
+void PartitionSession::on_run(std::function<void()> work, Done done) {
+  auto guarded = [this, work = std::move(work)] {
+    if (failure_) std::rethrow_exception(failure_);
+    try {
+      work();
+    } catch (const std::exception&) {
+      std::rethrow_exception(failure_ = std::current_exception());
+    }
+  };
+  on_thread(std::move(guarded), [this, done = std::move(done)](const std::exception_ptr& error) {
+    if (!error || !std::exchange(has_told_failure_, true)) done(error);
   });
 }
 
@@ -130,7 +146,7 @@ void PartitionSession::run_epoch(const EpochOrder& order, PageStore* pages,
   const bool has_time = order.dilation > 0 && order.dilation == plan.experiment.dilation;
   if (plan.has_warm_cores && !has_time && (!plan.sits_out() || shift_))
     surroundings_.warmer.keep_for(from_seconds(order.wall_budget_s) + kWarmBeyondBudget);
-  on_thread(
+  on_run(
       [this, order, pages, result = std::move(result), shift = std::exchange(shift_, std::nullopt)] {
         *result = shift ? run_and_shift(order, pages, *shift) : run_->run_epoch(order, pages);
         // What was committed since the last checkpoint is compared when a recovery runs it again.
@@ -141,7 +157,13 @@ void PartitionSession::run_epoch(const EpochOrder& order, PageStore* pages,
         guest_cpu_s_ = run_->hosts().cpu_seconds();
         if (result->ending != Ending::kNone) run_->hosts().dismiss();  // beside the last commit
       },
-      std::move(done));
+      done);
+  const uint64_t orders = ++orders_;
+  if (!order.next_end) return;
+  on_run([this, order, orders] { run_->run_on(order, [&] { return orders_ > orders; }); },
+         [done = std::move(done)](const std::exception_ptr& error) {
+           if (error) done(error);
+         });
 }
 
 // The flows of the hosts to come are drawn beside the epoch.

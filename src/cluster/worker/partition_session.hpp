@@ -50,6 +50,7 @@ class PartitionSession final : public Session {
 
  private:
   void on_thread(std::function<void()> work, Done done);
+  void on_run(std::function<void()> work, Done done);
   bool is_far() const;
   void load_inputs();
   void build(FetchedCheckpoint* checkpoint);
@@ -68,7 +69,9 @@ class PartitionSession final : public Session {
   std::string coordinator_host_;
   std::shared_ptr<MeshLinks> links_;
   std::atomic<bool> closed_ = false;
-  bool resting_ = false;
+  size_t jobs_ = 0;  // on the thread
+  bool resting_ = false, has_told_failure_ = false;
+  std::atomic<uint64_t> orders_ = 0;
   std::optional<placement::Placement> shift_;  // after the next epoch
 
   std::mutex mutex_;  // guards the next two, and the setting of closed_
@@ -79,6 +82,7 @@ class PartitionSession final : public Session {
   std::atomic<double> guest_cpu_s_ = 0;
 
   // Made on the thread.
+  std::exception_ptr failure_;  // of the run, which is then good for nothing
   std::optional<TrafficFiles> traffic_files_;
   std::optional<FileCache> files_;
   std::optional<transport::SocketCarrier> carrier_;  // kept until every partition has finished the last epoch

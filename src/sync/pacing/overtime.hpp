@@ -1,12 +1,13 @@
-// Lets an unpaced epoch run on where exchanges are slow, since the end of one costs about ten of them.
+// Lets an unpaced epoch run on where exchanges are slow, since the end of one breaks a window.
 //
 // But only an epoch's end can relieve a machine that has become slow. So the partitions take the overtime
-// only while they keep the pace of the best of the last few epochs (pacer.hpp).
+// only while they keep near the usual pace of the last few epochs (pacer.hpp).
 #pragma once
 
 #include <algorithm>
 #include <deque>
 
+#include "base/median.hpp"
 #include "base/seconds.hpp"
 #include "sync/pacing/dilation.hpp"
 
@@ -27,7 +28,7 @@ class Overtime {
   void grant(EpochOrder& order, double epoch_s_max) const {
     if (order.dilation > 0 || dilations_.empty()) return;
     order.overtime_s = std::clamp(std::min(wanted_s_, epoch_s_max) - order.wall_budget_s, 0.0, most_s_);
-    order.usual_dilation = std::ranges::min(dilations_);
+    order.usual_dilation = median(std::vector(dilations_.begin(), dilations_.end()));
   }
 
  private:

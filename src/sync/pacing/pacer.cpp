@@ -12,8 +12,11 @@ constexpr double kLead = 1.0 / 3;    // windows run this far ahead of the wall c
 constexpr double kReserve = 0.1;     // an epoch that is less far ahead goes on
 constexpr double kHopeless = 0.5;    // and one that is this far behind gives up
 constexpr double kStretchMax = 4;    // as does one that would last longer than this, with its checkpoint
-constexpr double kSetback = 0.25;    // an unpaced one that is this far behind the usual gets no more overtime
 constexpr double kSavingMargin = 2;  // a checkpoint may take this many times what was expected
+
+// An unpaced epoch gets no more overtime once it has lost this share of its whole length to the usual pace.
+// Less would not pay for a shift.
+constexpr double kSetback = 0.25;
 
 constexpr int kStepsMin = 20;
 constexpr Duration kStrideMin = 4us;  // Shorter windows would themselves raise the factor.
@@ -81,7 +84,8 @@ bool Pacer::over_budget(VirtualTime reached, WallTime now) const {
   if (budget_s <= 0 || used_s <= budget_s) return false;
   if (!is_paced()) {
     const double usual_s = to_seconds(reached - start_) * order_.usual_dilation;
-    return used_s > budget_s + order_.overtime_s || used_s > usual_s + kSetback * budget_s;
+    const double whole_s = budget_s + order_.overtime_s;
+    return used_s > whole_s || used_s > usual_s + kSetback * whole_s;
   }
   return ahead_s(reached, now) < -kHopeless * budget_s ||
          used_s + saved_s_ / kSavingMargin > kStretchMax * budget_s;

@@ -16,10 +16,13 @@ Boundary::Boundary(transport::Mesh& mesh, Exchange& exchange, const Layout& layo
       partitions_(placement.partitions),
       owners_(layout.with_rack_parts(placement.owners)),
       senders_(threads),
-      lanes_(mesh, transport::RecordKind::kPackets, threads, [this](PartitionId peer, uint32_t) {
-        require_source(peer);
-        return Reader{PacketCodec(partitions_)};
-      }) {
+      lanes_(
+          mesh, transport::RecordKind::kPackets, threads,
+          [this](PartitionId peer, uint32_t) {
+            require_source(peer);
+            return Reader{PacketCodec(partitions_)};
+          },
+          [this](transport::CompactReader& in) { return in.fixed<VirtualTime>() > epoch_start_; }) {
   if (layout.has_two_forms()) add_neighbours(layout);
   add_neighbours(layout.joined());
   if (with_promises) follow(layout.joined());
@@ -46,6 +49,11 @@ void Boundary::follow(const Layout& form) {
   for (auto& [peer, target] : targets_) target.promised.clear();
   for (const auto& [peer, element] : feeders_.at(&form))
     targets_[peer].promised.push_back({element, kTimeZero});
+}
+
+void Boundary::begin_epoch(VirtualTime start) {
+  epoch_start_ = start;
+  lanes_.admit_early();
 }
 
 std::vector<PartitionId> Boundary::targets() const {
@@ -75,9 +83,10 @@ void Boundary::send(unsigned thread, PartitionId peer, const Parcel& parcel) {
   const LaneId id{thread, static_cast<uint32_t>(senders_.size())};
   for (PacketCodec::Cursor at; at.packet < parcel.packets.size(); sender.block.clear()) {
     lane.codec.encode(parcel, at, transport::Mesh::kRecordBytesMax / 8, sender.block);
-    if (mesh_.write(peer, transport::RecordKind::kPackets,
-                    [&](Bytes& out) { id.put_block(out, sender.block); }))
-      mesh_.keep_up(peer);
+    const auto fill = [&](Bytes& out) {
+      id.put_block(out.append(transport::bytes_of(epoch_start_)), sender.block);
+    };
+    if (mesh_.write(peer, transport::RecordKind::kPackets, fill)) mesh_.keep_up(peer);
   }
 }
 

@@ -24,6 +24,10 @@ class Boundary {
   // Under causal sync, when the engine has taken this form of the layout: starts the promises anew.
   void follow(const Layout& form);
 
+  // A peer may begin an epoch before this partition has closed the last, whose records must not count what
+  // it then sends. So packets bear their epoch's start, and are held back until it has begun here too.
+  void begin_epoch(VirtualTime start);
+
   // The partitions that this one's elements send to, and those together with the ones that they receive from.
   std::vector<PartitionId> targets() const;
   std::vector<PartitionId> neighbours() const;
@@ -83,6 +87,7 @@ class Boundary {
   std::map<const Layout*, std::vector<std::pair<PartitionId, ElementId>>>
       feeders_;                  // of each target, by form
   std::vector<Sender> senders_;  // by thread
+  VirtualTime epoch_start_;
   InboundLanes<Reader> lanes_;
 
   std::mutex promises_mutex_;

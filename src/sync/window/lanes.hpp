@@ -36,11 +36,26 @@ class InboundLanes {
  public:
   using MakeReader = std::function<Reader(PartitionId peer, uint32_t lanes)>;
 
-  InboundLanes(transport::Mesh& mesh, transport::RecordKind kind, unsigned threads, MakeReader make_reader)
+  // Takes what a record has before its block, and says whether that must wait for admit_early().
+  using IsEarly = std::function<bool(transport::CompactReader& in)>;
+
+  InboundLanes(transport::Mesh& mesh, transport::RecordKind kind, unsigned threads, MakeReader make_reader,
+               IsEarly is_early = {})
       : make_reader_(std::move(make_reader)),
         aside_bytes_max_(threads > 1 ? kAsideBytesMax : 0),
         peers_(mesh.partitions()) {
-    mesh.on_record(kind, [this](PartitionId peer, transport::CompactReader& in) { take_block(peer, in); });
+    mesh.on_record(kind, [this, is_early = std::move(is_early)](PartitionId peer, auto& in) {
+      take_block(peer, in, is_early && is_early(in));
+    });
+  }
+
+  // While no other thread reads the mesh.
+  void admit_early() {
+    for (Lane* lane : std::exchange(early_, {})) {
+      const Bytes blocks = std::exchange(lane->early, {});
+      lane->aside += blocks;
+      list(*lane, blocks.size());
+    }
   }
 
   // Reads all that has come from the peer, or waits for the threads that are doing so. From any thread.
@@ -108,13 +123,13 @@ class InboundLanes {
     SpinLock mutex;
     PartitionId peer = 0;
     bool is_listed = false;
-    Bytes aside;
+    Bytes aside, early;
     std::exception_ptr failure;
     std::optional<Reader> reader;  // made at first use
   };
 
   // A lane is listed only once it has the block, so that none is left unread.
-  void take_block(PartitionId peer, transport::CompactReader& in) {
+  void take_block(PartitionId peer, transport::CompactReader& in, bool is_early) {
     const uint32_t count = in.number_below(LaneId::kCountMax) + 1;
     const uint32_t index = count > 1 ? in.number_below(count) : 0;
     const ByteView block = in.bytes();
@@ -122,6 +137,12 @@ class InboundLanes {
     {
       const std::lock_guard lock(lane.mutex);
       if (!lane.reader) lane.reader.emplace(make_reader_(peer, count));
+      if (is_early) {
+        const std::lock_guard listing(listing_);
+        if (lane.early.empty()) early_.push_back(&lane);
+        lane.early.append(block);
+        return;
+      }
       if (block.size() <= aside_bytes_max_) {
         lane.aside.append(block);
       } else {
@@ -129,9 +150,13 @@ class InboundLanes {
         lane.read(block);
       }
     }
+    list(lane, block.size());
+  }
+
+  void list(Lane& lane, size_t bytes) {
     const std::lock_guard listing(listing_);
     if (!std::exchange(lane.is_listed, true)) listed_.push_back(&lane);
-    listed_bytes_ += block.size();
+    listed_bytes_ += bytes;
   }
 
   // Only the reader of a peer's records makes its lanes.
@@ -153,7 +178,7 @@ class InboundLanes {
 
   SpinLock listing_;  // guards the rest, and each lane's `is_listed`
   std::vector<std::vector<std::unique_ptr<Lane>>> peers_;
-  std::vector<Lane*> listed_;
+  std::vector<Lane*> listed_, early_;
   size_t listed_bytes_ = 0;
 };
 

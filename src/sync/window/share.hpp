@@ -16,6 +16,8 @@ struct Share {
     kOverBudget = 4,     // the epoch has had its wall time
     kGoOn = 8,           // a paced epoch should cover more
     kHoldHosts = 16,     // in the next window: see gait.hpp
+    kLacksOrder = 32,    // the epoch has been begun before its order came
+    kHasRunOn = 64,      // and may go no further without it
     kCannotShift = 128,  // a host that is to change partitions cannot be saved
   };
 

@@ -68,7 +68,9 @@ Share Synchronizer::share(Share local, VirtualTime earliest_sent) {
 void Synchronizer::on_total(const Share& total) {
   CHECK(total.next >= total_.next);
   total_ = total;
-  if (total.has(Share::kOverBudget)) epoch_limit_ = std::min(epoch_limit_, round_up(cap_));
+  if (total.has(Share::kOverBudget)) end_at_cap();
 }
+
+void Synchronizer::end_at_cap() { epoch_limit_ = std::min(epoch_limit_, round_up(cap_)); }
 
 }  // namespace slowlight::window

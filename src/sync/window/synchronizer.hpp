@@ -56,6 +56,10 @@ class Synchronizer {
 
   void on_total(const Share& total);
 
+  // On all partitions alike: the epoch goes no further than the highest cap so far.
+  void end_at_cap();
+  VirtualTime cap() const { return cap_; }
+
   // Once next_window() has given nothing:
   VirtualTime epoch_end() const;
   Ending ending() const;
