@@ -149,6 +149,7 @@ void RunContents::open(History& history, std::span<ReadableDisk* const> workers,
   Pins asked;
   history.epochs.add_pins_to(asked);
   files_->guard_results(path_, asked);
+  folder_.ledger().admit_others();
   bool is_lacking = false;
   try {
     files_->recover_blobs([&](BlobId blob) {

@@ -92,6 +92,9 @@ class Disk : public ReadableDisk {
 
   virtual bool is_closed(const std::string& /*name*/) { return false; }
 
+  // No other user can open anything in the folder, until LocalDisk::admit_others().
+  virtual void bar_others() {}
+
   // Makes a file's bytes durable, or the names in a folder.
   virtual void sync(const std::string& name) = 0;
 

@@ -139,6 +139,7 @@ class HistoryImport {
       }
       ++taken_;
       if (load_segments(ledger_, manifest)) continue;
+      ledger_.bar_others();
       store_segments(ledger_, manifest, *segments);
       join_before(*attempt, segments_file(manifest));
     }
@@ -183,6 +184,7 @@ class HistoryImport {
       }
     }
     if (plain.empty() && replacements.empty() && !is_lost) return;
+    ledger_.bar_others();
     const uint32_t number = tree_.highest_incarnation() + 1;
     store_incarnation(ledger_, number);
     if (!replacements.empty()) store_replacements(ledger_, number, replacements, model);

@@ -25,7 +25,7 @@ Findings look_through(std::span<const Holder> holders, Disk& ledger, const Histo
 
 // `history` is the ledger's, which need not have the run's record. That is written last, and any step may be
 // the last before a crash. If something is missing and `may_wait`, it only stores segments, which count for
-// nothing.
+// nothing. What it stores may name private files, so it first bars other users from the ledger.
 Findings import_history(std::span<const Holder> holders, Disk& ledger, const History& history, bool is_lost,
                         bool may_wait);
 

@@ -153,6 +153,26 @@ bool LocalDisk::is_closed(const std::string& name) {
   return status && (status->st_mode & (S_IRGRP | S_IROTH)) == 0;
 }
 
+// They lose only the right to search it. So the mode still says who had that, even after a crash.
+void LocalDisk::bar_others() {
+  const auto status = status_of("");
+  if (status && change_mode(status->st_mode, status->st_mode & ~(S_IXGRP | S_IXOTH))) sync("");
+}
+
+void LocalDisk::admit_others() {
+  if (const auto status = status_of(""))
+    change_mode(status->st_mode, status->st_mode | (status->st_mode & (S_IRGRP | S_IROTH)) >> 2);
+}
+
+// Some file systems have no modes, and another user's folder is theirs to close.
+bool LocalDisk::change_mode(mode_t from, mode_t to) {
+  if (from == to) return false;
+  const Call call(*this);
+  if (fchmod(root_.get(), to & ALLPERMS) == 0) return true;
+  if (errno != EPERM && errno != ENOTSUP && errno != ENOSYS) fail("change the mode of", "");
+  return false;
+}
+
 void LocalDisk::write(const std::string& name, ByteView bytes, bool keeps_pace) {
   Call call(*this);
   if (spared_bytes_ > 0) check_room(name, bytes.size());

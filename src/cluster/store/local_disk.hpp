@@ -25,12 +25,15 @@ class LocalDisk : public Disk {
   void append(const std::string& name, ByteView bytes) override;
   void make_closed_file(const std::string& name) override;
   bool is_closed(const std::string& name) override;
+  void bar_others() override;
   void append_in_haste(const std::string& name, ByteView bytes) override;
   void sync(const std::string& name) override;
   bool rename(const std::string& from, const std::string& to) override;
   void rename_over(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   Room room() override;
+
+  void admit_others();
 
   // Takes the folder for as long as this object lives. False if another has it.
   enum class Holder : uint8_t { kOwner, kStandby };
@@ -65,6 +68,7 @@ class LocalDisk : public Disk {
   class Call;
 
   void write(const std::string& name, ByteView bytes, bool keeps_pace);
+  bool change_mode(mode_t from, mode_t to);
   void check_room(const std::string& name, uint64_t bytes) const;
   Fd open(const std::string& name, int flags) const;
   [[noreturn]] void fail(const char* action, const std::string& name) const;

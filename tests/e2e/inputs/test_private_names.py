@@ -5,8 +5,8 @@ import subprocess
 import pytest
 import zstandard
 
-from harness import slowlight
-from projects import NOBODY, ONE, as_user, needs_root, project, run
+from harness import SLOWLIGHT, slowlight
+from projects import NOBODY, ONE, as_user, interrupt, needs_root, project, run
 
 pytestmark = needs_root
 MAGIC = b"\x28\xb5\x2f\xfd"
@@ -47,6 +47,22 @@ def test_a_folder_that_is_rebuilt_is_closed_again(shared):
     (output.path / "summary.json").unlink()
     slowlight("resume", output.path)
     assert b"HUSH" not in what_others_see(output.path)
+
+
+@pytest.mark.parametrize("mode", [0o700, 0o755])
+@pytest.mark.parametrize("lost", ["", "committed"])
+def test_a_folder_is_closed_all_through_its_rebuild(lab, shared, lost, mode):
+    file = with_closed(shared, "cat data/* >/dev/null; sleep 1", "exp/data", mode, dilation=1)
+    out, workers = shared / "out", (*ONE, "--state", shared / "state")
+    interrupt(lab.spawn("run", file, "-o", out, *workers, "--epoch", "20ms"), out)
+    shutil.rmtree(out)
+    (out / lost).mkdir(parents=True)
+    # It is killed as it looks for the stored files, when the records are back.
+    subprocess.run(["strace", "-f", "-o", "/dev/null", "-P", out / "committed/files", "-e",
+                    "inject=all:signal=KILL", SLOWLIGHT, "resume", out, *map(str, workers)], check=False)
+    assert list(out.glob("committed/*.manifest")) and b"HUSH" not in what_others_see(out)
+    slowlight("resume", out, *workers)
+    assert (b"HUSH" in what_others_see(out / "committed")) == (mode == 0o755)
 
 
 def test_a_private_file_that_only_an_argument_names_closes_the_results(shared):
