@@ -24,6 +24,7 @@ FlowResults::FlowResults(const OutputContext& context)
     : FlowResults(context,
                   std::make_unique<Loads>(context, load_period(context.experiment, context.topology)), {}) {
   link_bounds_.emplace(context);
+  lists_all_ = endless_ != 0 || loads_->period().is_burst() || after_jobs_ == summary_.total;
 }
 
 FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigures> loads, IdealRules rules)
@@ -52,6 +53,9 @@ FlowResults::FlowResults(const OutputContext& context, std::unique_ptr<LoadFigur
   for_each_flow(traffic_, [&](const Flow& flow) {
     ++summary_.total;
     endless_ += flow.is_endless();
+    has_measured_ |= !flow.is_endless() && measured_.starts.covers(flow.start);
+    if (flow.is_in_job()) after_jobs_ = summary_.total;
+    if (traffic_.cool_down == 0ns || flow.start < measured_.starts.to) needed_ = summary_.total;
     if (flow.is_inside()) return;
     const bool cools_down = flow.start >= traffic_.start + traffic_.duration && !traffic_.awaits(flow);
     (cools_down ? cool_down_bytes_ : bytes_) += static_cast<double>(flow.bytes);
@@ -117,7 +121,14 @@ void FlowResults::finish(VirtualTime end) {
   measured_.run_end = measured_.due_by = time_from_ns(to_ns(end));
   if (const auto left = is_complete_ ? find_left_flow() : std::nullopt)
     due_until_stop_from_ = first_due_until_stop(*left);
+  const bool lists_all = lists_all_ || is_complete_;
+  if (!lists_all) loads_->end_period_by(measured_.run_end);
   while (retired_ < summary_.total) {
+    if (!lists_all && retired_ >= after_jobs_ && oldest().start >= measured_.run_end) {
+      summary_.total = std::max(needed_, retired_);
+      summary_.never_due += summary_.total - retired_;
+      break;
+    }
     retire_oldest();
     if (rows_left_) rows_left_->store(summary_.total - retired_, std::memory_order_relaxed);
   }
@@ -196,7 +207,6 @@ void FlowResults::retire_oldest() {
   done_.pop_front();
   ++retired_;
   retired_to_ = flow.start;
-  has_measured_ |= !flow.is_endless() && measured_.starts.covers(flow.start);
   has_listed_ |= flow.origin == FlowOrigin::kFile;
   count(feed_->front(), done);
   feed_->pop();

@@ -2,6 +2,9 @@
 //
 // A flow's row is written once it and all before it are finished or endless, or when the run ends. So all
 // that is in memory is a time for each flow from the oldest unfinished one on.
+//
+// An aborted run only counts the flows that were to start after its end. They may be a hundred million, and
+// whoever has stopped it is waiting. Its loads are then those up to that end.
 #pragma once
 
 #include <atomic>
@@ -97,6 +100,9 @@ class FlowResults : public Output {
   uint64_t retired_ = 0;
   double bytes_ = 0;  // of all flows that leave their hosts
   uint64_t endless_ = 0;
+  uint64_t after_jobs_ = 0;     // so many reach to the last of a job, whose figures need all its flows
+  uint64_t needed_ = 0;         // so many come before any cool-down
+  bool lists_all_ = true;       // even if it is aborted: an earlier model, or loads that cannot be cut short
   double cool_down_bytes_ = 0;  // which are not in `bytes_`, since the run does not wait for them
   VirtualTime cool_down_to_;    // the last such flow's start
   VirtualTime retired_to_;      // the last one's start

@@ -36,6 +36,12 @@ class LoadFigures {
   // Takes every flow once. `done` is kNever if it is unfinished at the run's end.
   virtual void add(const Flow& flow, VirtualTime offered_at, VirtualTime done, bool was_due) = 0;
 
+  // Before the flows that were unfinished then are added, and only if none is endless. Those that start later
+  // need not be added.
+  void end_period_by(VirtualTime end) {
+    period_.measured.to = std::min(period_.measured.to, std::max(period_.measured.from, end));
+  }
+
   // Once the hosts' folders are complete. Returns a warning if a report there is of no use.
   virtual std::optional<std::string> read_reports() { return std::nullopt; }
 

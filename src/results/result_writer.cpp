@@ -186,15 +186,17 @@ void ResultWriter::complete_host_folders() {
   if (!std::exchange(is_flushing_, true)) flushing_.start([this] { files_.start_flushing(); });
 }
 
-void ResultWriter::finish(RunState::Status status) {
+void ResultWriter::finish(RunState::Status status, Laps* laps) {
   if (std::exchange(is_finished_, true)) return;
   if (status == RunState::Status::kComplete) std::ranges::for_each(all_, &Output::note_complete);
   complete_host_folders();  // first, since the flows' table looks at them
   side_by_side(
       all_.size(), [&](size_t index) { all_[index]->finish(end_); }, kLongOutputs);
   files_.write_list();
+  if (laps) laps->note("for the closing tables");
   flushing_.join();
   files_.make_durable();  // a summary that says "complete" must not outlive its tables in a power cut
+  if (laps) laps->note("more for the disk");
 }
 
 void ResultWriter::publish(const RunState& state) {

@@ -11,6 +11,7 @@
 #include "results/counters.hpp"
 #include "results/flow_results.hpp"
 #include "results/host_folders.hpp"
+#include "results/laps.hpp"
 #include "results/polling.hpp"
 #include "results/refusals.hpp"
 #include "results/timelines.hpp"
@@ -45,7 +46,7 @@ class ResultWriter {
   JobProgress job_progress() const;
 
   // Completes the tables and makes all of it durable, once.
-  void finish(RunState::Status status);
+  void finish(RunState::Status status, Laps* laps = nullptr);
 
   // Replaces summary.json. When the run has ended, first finishes.
   void publish(const RunState& state);

@@ -7,6 +7,8 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "base/side_by_side.hpp"
+
 namespace slowlight {
 namespace {
 
@@ -49,18 +51,25 @@ struct ClassSlowdowns {
   std::vector<double> all;  // bin after bin
 };
 
-void add_rows(ClassSlowdowns& own, std::vector<SlowdownRow>& rows) {
-  std::span<double> rest = own.all;
-  for (size_t bin = 0; bin < kBins.size(); rest = rest.subspan(own.flows[bin++])) {
-    if (own.flows[bin] != 0)
-      rows.push_back(row_of(own.kind, kBins[bin].name, rest.first(own.flows[bin]), own.outlived[bin]));
+size_t threads_for(size_t flows) { return std::min(flows / kMappedFlowsMax, busy_threads()); }
+
+std::vector<SlowdownRow> rows_of(ClassSlowdowns& own) {
+  std::vector<SlowdownRow> rows(kBins.size());
+  const auto work_out = [&](size_t bin) {
+    const std::span<double> part(own.all.data() + std::reduce(own.flows.begin(), own.flows.begin() + bin),
+                                 own.flows[bin]);
+    if (!part.empty()) rows[bin] = row_of(own.kind, kBins[bin].name, part, own.outlived[bin]);
+  };
+  side_by_side(kBins.size(), work_out, threads_for(own.all.size()));
+  std::erase_if(rows, [](const SlowdownRow& row) { return row.flows == 0; });
+  if (rows.size() > 1) {
+    rows.push_back(row_of(own.kind, "all", own.all, std::reduce(own.outlived.begin(), own.outlived.end())));
+    return rows;
   }
-  if (own.all.size() != rows.back().flows)
-    return rows.push_back(
-        row_of(own.kind, "all", own.all, std::reduce(own.outlived.begin(), own.outlived.end())));
   rows.push_back(rows.back());
   rows.back().sizes = "all";
   rows.back().mean = mean_of(own.all);  // its last bits follow the new order
+  return rows;
 }
 
 }  // namespace
@@ -114,8 +123,14 @@ std::function<std::vector<SlowdownRow>()> Slowdowns::rows_later() {
     if (!own.all.empty()) classes->push_back(std::move(own));
   }
   return [classes] {
+    std::vector<ClassSlowdowns> all = std::exchange(*classes, {});
+    size_t flows = 0;
+    for (const ClassSlowdowns& own : all) flows += own.all.size();
+    std::vector<std::vector<SlowdownRow>> by_class(all.size());
+    side_by_side(
+        all.size(), [&](size_t kind) { by_class[kind] = rows_of(all[kind]); }, threads_for(flows));
     std::vector<SlowdownRow> rows;
-    for (ClassSlowdowns& own : std::exchange(*classes, {})) add_rows(own, rows);
+    for (const std::vector<SlowdownRow>& own : by_class) rows.insert(rows.end(), own.begin(), own.end());
     return rows;
   };
 }

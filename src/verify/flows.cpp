@@ -59,11 +59,15 @@ class Flows {
     if (jobs->has_any() || has_replies || !has_duration || !take_in_parts())
       take_in_order(*jobs, has_replies);
     const size_t job_count = jobs->check();
-    expect("/flows/total", total_ - not_awaited_ - endless_);
+    const int64_t listed = total_ - not_awaited_ - endless_;
+    const int64_t unlisted = loads_->may_lack_later_flows()
+                                 ? std::max(summary_.at("flows").at("total").get<int64_t>() - listed, 0L)
+                                 : 0;
+    expect("/flows/total", listed + unlisted);
     expect("/flows/finished", finished_);
     check_table();
     loads_->check_deliveries();
-    expect("/flows/never_due", never_due_);
+    expect("/flows/never_due", never_due_ + unlisted);
     expect("/flows/not_awaited", not_awaited_);
     expect("/flows/endless", endless_);
     const std::string loads = loads_->check(settings, left_ != 0 && record_.summary.status == "complete");

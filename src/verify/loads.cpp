@@ -217,6 +217,11 @@ int64_t Loads::end_of_list_ns(const Settings& settings) const {
              : end_ns;
 }
 
+bool Loads::may_lack_later_flows() const {
+  const Summary& summary = record_.summary;
+  return summary.status == "aborted" && !is_burst_ && to_ns_ <= std::max(from_ns_, summary.virtual_ns);
+}
+
 void Loads::check_span(const Settings& settings) const {
   int64_t first_ns = first_start_ns_, to_ns = kNoEnd, end_ns = kNoEnd;
   if (const std::optional<int64_t> duration_ps = settings.time_ps("traffic.duration")) {
@@ -233,6 +238,7 @@ void Loads::check_span(const Settings& settings) const {
   const int64_t from_ns = std::max(first_ns, claimed_ns(record_.summary, "measure_from_ns"));
   expect_claim(summary_, "/flows/load_from_ns", from_ns);
   expect_claim(summary_, "/flows/load_end_ns", end_ns == kNoEnd ? json() : json(end_ns));
+  if (may_lack_later_flows()) to_ns = std::min(to_ns, record_.summary.virtual_ns);
   if (to_ns != kNoEnd)
     expect_claim(summary_, "/flows/offered_to_ns",
                  std::max(from_ns, std::min(to_ns, claimed_ns(record_.summary, "measure_to_ns"))));

@@ -20,6 +20,9 @@ class Loads {
   // That hosts got the bytes of their finished flows.
   void check_deliveries() const;
 
+  // A run that is aborted may end its loads there, and only count the flows that were to start later.
+  bool may_lack_later_flows() const;
+
   // Without a duration, it must have taken all the flows itself, in order. `was_left` is whether the programs
   // exited with one unfinished. Returns a word for what it has checked.
   virtual std::string check(const Settings& settings, bool was_left) const;

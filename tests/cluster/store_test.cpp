@@ -52,6 +52,28 @@ TEST(Ledger, a_second_coordinator_cannot_replace_a_manifest) {
   EXPECT_EQ(load_history(disk)->head(), first.head());
 }
 
+TEST(Ledger, any_change_of_a_long_file_of_segments_is_found) {
+  const ScratchFolder folder;
+  EpochDisk disk(folder.path());
+  const std::vector<Bytes> segments{Bytes(3 << 19, 'a'), "", "short", Bytes((1 << 20) + 1, 'b')};
+  Manifest manifest{0, {1, 0}};
+  for (const Bytes& segment : segments) manifest.segments.push_back({segment.size(), checksum(segment)});
+  store_segments(disk, manifest, segments);
+  EXPECT_TRUE(has_sound_segments(disk, manifest));
+
+  const Path path = folder / segments_file(manifest);
+  const Bytes whole = read_file(path);
+  std::vector<Bytes> damaged{whole + 'b', whole.substr(0, whole.size() - 1), ""};
+  for (const size_t place : {size_t{0}, size_t{1} << 19, segments[0].size(), whole.size() - 1})
+    damaged.emplace_back(whole)[place] ^= 1;
+  for (const Bytes& content : damaged) {
+    replace_file(path, content);
+    EXPECT_FALSE(has_sound_segments(disk, manifest));
+  }
+  remove(path);
+  EXPECT_FALSE(has_sound_segments(disk, manifest));
+}
+
 TEST(LocalDisk, a_rename_that_finds_its_own_link_has_succeeded) {
   const ScratchFolder folder;
   LocalDisk disk(folder.path());

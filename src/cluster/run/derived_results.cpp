@@ -4,12 +4,10 @@
 
 #include "base/side_by_side.hpp"
 #include "cluster/net/event_loop.hpp"
-#include "cluster/run/copy_tree.hpp"
 #include "cluster/run/old_results.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/stored.hpp"
 #include "earlier/figures.hpp"
-#include "results/segment.hpp"
 
 namespace slowlight {
 namespace {
@@ -21,6 +19,9 @@ constexpr size_t kReserveShareBytes = 64 << 10;
 constexpr size_t kReserveShareDescriptors = 2;  // likewise, for a process that has run out of them
 
 constexpr int kMendingsMax = 3;
+
+// After a signal. It is enough for all of a short run, and well within a batch system's notice.
+constexpr WallDuration kRewritingPatience = 3s;
 
 }  // namespace
 
@@ -50,6 +51,9 @@ void DerivedResults::derive(const History& history, uint32_t recoveries) {
   folder_.check_in_place();
   if (has_begun_) return;
   recoveries_ = std::max(recoveries, run_.shown().recoveries);
+  const WrittenNames written = written_names(history, [this] {
+    if (is_out_of_time()) throw Error("interrupted before the tables were written again");
+  });
   try {  // What fails here leaves the results as they were.
     ledger().remove(kReserveFile);
     ledger().append(kReserveFile, Bytes(2 * kReserveShareBytes, '\0'));
@@ -66,15 +70,17 @@ void DerivedResults::derive(const History& history, uint32_t recoveries) {
   holds_old_crash_ = fs::exists(path_ / "crash");
   if (!crash_report_stands(path_ / "crash", history)) remove_old_crash(history);
   folder_.mark().note_results_of([&] {
-    start_afresh(history);
+    start_afresh(history, written);
     if (backlog_ == 0) publish_summary(state_);
   });
 }
 
-void DerivedResults::remove_old_crash(const History& history) {
-  if (!std::exchange(holds_old_crash_, false)) return;
-  if (const Path aside = remove_crash_report(path_ / "crash", ledger(), history); !aside.empty())
-    notify_(fmt::format("crash/ held files that the run did not write. They are now in {}", aside.string()));
+void DerivedResults::hurry() {
+  rewriting_until_ = std::min(rewriting_until_.load(), wall_now() + kRewritingPatience);
+}
+
+bool DerivedResults::is_out_of_time() const {
+  return !needs_all_epochs_ && wall_now() > rewriting_until_.load();
 }
 
 void DerivedResults::give_up(const std::string& reason) {
@@ -93,6 +99,7 @@ void DerivedResults::close() {
     }
   has_begun_ = is_torn_ = false;
   writer_.reset();
+  laps_.reset();
   failure_.reset();
   backlog_ = 0;
 }
@@ -129,9 +136,13 @@ void DerivedResults::publish_summary(RunState state) {
 }
 
 // Of the history that they were last written from, and of the next.
-void DerivedResults::clear_host_folders(const History& next) {
+WrittenNames DerivedResults::written_names(const History& next, const std::function<void()>& before_each) {
+  if (!fs::exists(path_ / "hosts")) return {};
+  return names_written_by(ledger(), {&history_, &next}, before_each);
+}
+
+void DerivedResults::clear_host_folders(const History& next, const WrittenNames& written) {
   if (!fs::exists(path_ / "hosts")) return;
-  const WrittenNames written = names_written_by(ledger(), {&history_, &next});
   folder_.check_in_place();
   if (fs::exists(path_ / "summary.json")) restate_summary(path_, RunState::Status::kRunning, "");
   const bool is_at_end =
@@ -145,7 +156,11 @@ void DerivedResults::clear_host_folders(const History& next) {
 
 void DerivedResults::start_afresh(const History& history) {
   is_torn_ = true;
-  clear_host_folders(history);
+  start_afresh(history, written_names(history, [] {}));
+}
+
+void DerivedResults::start_afresh(const History& history, const WrittenNames& written) {
+  clear_host_folders(history, written);
   history_ = history;
   history_.run.inputs.clear();
   last_identity_.reset();
@@ -162,7 +177,7 @@ void DerivedResults::start_afresh(const History& history) {
 }
 
 bool DerivedResults::catch_up() {
-  if (backlog_ == 0 || !writer_) return false;
+  if (backlog_ == 0 || !writer_ || is_out_of_time()) return false;
   try {
     const Manifest manifest = history_.epochs[history_.epochs.size() - backlog_--];
     write(manifest, load_epoch(ledger(), manifest));
@@ -186,14 +201,20 @@ void DerivedResults::write(const Manifest& manifest, const Segment& epoch) {
   has_told_of_polling_ |= warning.has_value();
 }
 
-void DerivedResults::make_whole() {
-  while (catch_up()) {
-  }
+void DerivedResults::complete_host_folders() {
+  is_torn_ = true;
   try {
     writer_->complete_host_folders();
   } catch (const Error&) {
     if (!mend()) throw;
   }
+  is_torn_ = false;
+}
+
+void DerivedResults::make_whole() {
+  while (catch_up()) {
+  }
+  complete_host_folders();
   if (mend()) writer_->complete_host_folders();
 }
 
@@ -213,9 +234,13 @@ bool DerivedResults::mend() {
     history->epochs.keep_first(history_.epochs.size());  // later ones are yet to be published
     try {
       start_afresh(*history);
-      backlog_ = 0;
-      for (const Manifest& manifest : history_.epochs) add_epoch(manifest, load_epoch(ledger(), manifest));
+      for (const Manifest& manifest : history_.epochs) {
+        if (is_out_of_time()) break;
+        add_epoch(manifest, load_epoch(ledger(), manifest));
+        --backlog_;
+      }
     } catch (const std::exception&) {
+      backlog_ = 0;
       if (!writer_ || !writer_->find_damaged(false)) throw;
     }
   }
@@ -247,59 +272,27 @@ void DerivedResults::publish(const Manifest& manifest, std::span<const Bytes> se
   skew_bound_ = std::max(skew_bound_, manifest.timing.skew_bound);
   remove_old_crash(history_);
   identity_is_stale_ |= !manifest.pins.empty() || manifest.ending;
-  if (backlog_ == 0) return write(manifest, merge_packed(segments));
-  ++backlog_;
+  if (backlog_ > 0) return void(++backlog_);
+  if (manifest.ending) laps_.emplace();
+  write(manifest, merge_packed(segments));
+  if (!laps_) return;
+  laps_->note("for the last epoch's rows");
+  complete_host_folders();  // while the ledger is read through
+  laps_->note("for the hosts' folders");
 }
 
-void DerivedResults::record_crash(const supervisor::HostFailure& failure, const Segment& epoch,
-                                  const Pins& pins) {
-  if (!has_begun_) derive(tidy_ledger(), 0);
-  make_whole();
-  remove_old_crash(history_);
-  const Path crash = path_ / "crash";
-  const std::string host = fmt::format("h{}", failure.host);
-  RoomWait::make_folders(crash);
-  // After the SIGTERM that ends a run, the others have run to their ends on any placement.
-  const bool is_at_end = epoch.measurements.contains(Segment::kFailedAtEnd);
-  std::span<const FileOp> ops = epoch.file_ops;
-  if (!is_at_end) {
-    ops = {std::ranges::lower_bound(ops, failure.host, {}, &FileOp::host),
-           std::ranges::upper_bound(ops, failure.host, {}, &FileOp::host)};
-  }
-  std::set<std::string> kept = {host};
-  for (const FileOp& op : ops) kept.insert(fmt::format("h{}", op.host));
-  for (const std::string& name : kept) {
-    if (fs::exists(path_ / "hosts" / name)) copy_tree(path_ / "hosts" / name, crash / name);
-  }
-  apply_file_ops(crash, ops);
-  const Bytes segment = pack_segment(epoch);  // this and the pins are for `replay`
-  if (is_private_segment(segment)) fs::permissions(crash, fs::perms::owner_all);
-  replace_file(crash / "segment", segment);
-  replace_file(crash / "pins", encode(pins));
-
-  const Topology topology(run_.inputs().experiment.topology);
-  const bool is_host = failure.host < topology.hosts();
-  std::string report = fmt::format("{}\n\n{}: {}\nvirtual_ns: {}\ncommitted_ns: {}\n\n", failure.reason,
-                                   is_host ? "host" : "switch", topology.name(node_of(failure.host)),
-                                   to_ns(failure.time), to_ns(epoch.start));
-  if (is_host) report += host + "/ holds this host's files as they were at the failure. ";
-  report += "What follows committed_ns is uncommitted, and is in none of the results.\n";
-  if (kept.size() > 1) report += "The other folders are of the hosts that wrote at the end of the run.\n";
-  writer_->add_failed_epoch(epoch, failure.time);
-  file_asks_.add_epoch(epoch);
-  failure_ = failure.time;
-  failed_pins_ = pins;
-  identity_is_stale_ = true;
-  if (const std::string remarks = writer_->remarks(); !remarks.empty()) report += '\n' + remarks;
-  if (!failure.backtrace.empty()) report += "\nbacktrace:\n" + failure.backtrace;
-  replace_file(crash / "report.txt", report);
-  sync_tree(crash);
-}
-
-void DerivedResults::finish(RunState::Status status) {
+bool DerivedResults::finish(RunState::Status status) {
   if (is_torn_) throw Error("the results could not be written");
   make_whole();
-  writer_->finish(status);
+  if (laps_) laps_->note("to complete and check the files");
+  const bool has_all = std::exchange(backlog_, 0) == 0;
+  if (!has_all) {
+    history_.epochs.keep_first(epochs_written_);
+    last_identity_.reset();
+    identity_is_stale_ = true;
+  }
+  writer_->finish(has_all ? status : RunState::Status::kAborted, laps_ ? &*laps_ : nullptr);
+  return has_all;
 }
 
 // A write has failed half-way, most likely for lack of room. Starting afresh frees all that the results took,
@@ -340,6 +333,7 @@ std::string DerivedResults::conclude(RunState state, const std::function<void()>
     mend();
     return "";
   }
+  laps_ ? laps_->note("more to check committed/") : void(laps_.emplace());
   spare_descriptors_.resize(kReserveShareDescriptors);
   std::error_code is_gone;
   fs::resize_file(ledger().path() / kReserveFile, kReserveShareBytes, is_gone);
@@ -352,7 +346,15 @@ std::string DerivedResults::conclude(RunState state, const std::function<void()>
   try {
     try {
       mend();
-      finish(state.status);
+      if (!finish(state.status)) {
+        const std::string lack = fmt::format("the tables were being written again, and reach only {}",
+                                             show_instant(history_.end()));
+        notify_(lack);
+        const bool has_ended =
+            std::exchange(state.status, RunState::Status::kAborted) == RunState::Status::kComplete;
+        state.reason = (has_ended ? "interrupted" : state.reason) + "; " + lack;
+        if (has_ended) failure = std::make_exception_ptr(Error("interrupted"));
+      }
       if (state.status == RunState::Status::kComplete && epochs_written_ != history_.epochs.size())
         throw Error("the results could not be written");
       remove_strays(ledger(), history_);
@@ -367,6 +369,7 @@ std::string DerivedResults::conclude(RunState state, const std::function<void()>
     spare_descriptors_.clear();
     ledger().remove(kReserveFile);
     publish_summary(state);
+    laps_->note("for the summary");
   } catch (const std::exception& error) {
     flows_left_ = 0;
     spare_descriptors_.clear();

@@ -25,6 +25,9 @@ class DerivedResults final : public ResultSink {
   void derive(const History& history, uint32_t recoveries);
   // Writes the oldest epoch that they lack. Returns whether there are more.
   bool catch_up();
+  // Epochs that are being written again get a few seconds more, and the files then end with the last of
+  // those. Any thread may call it.
+  void hurry();
   // So that they can be started from a longer history. They are left whole, and the summary says `running`.
   void close();
   // If they were not started again after that, the summary says that the run has ended for this reason.
@@ -36,6 +39,8 @@ class DerivedResults final : public ResultSink {
   // Returns the closing table. The summary says how the run ended, even if the disk is full.
   // `mend` comes first, and if it throws, the summary says so.
   std::string conclude(RunState state, const std::function<void()>& mend);
+  // After that, unless it had nothing to write.
+  const std::optional<Laps>& steps_of_end() const { return laps_; }
   // How many flows it has yet to list, while it does that. Any thread may ask.
   uint64_t flows_left() const { return flows_left_; }
   // As of the last epoch that was written. Any thread may ask.
@@ -46,11 +51,15 @@ class DerivedResults final : public ResultSink {
   Identity identity() const;
   void publish_summary(RunState state);
   void remove_old_crash(const History& history);
-  void clear_host_folders(const History& next);
+  bool is_out_of_time() const;
+  WrittenNames written_names(const History& next, const std::function<void()>& before_each);
+  void clear_host_folders(const History& next, const WrittenNames& written);
   void start_afresh(const History& history);
+  void start_afresh(const History& history, const WrittenNames& written);
   void write(const Manifest& manifest, const Segment& epoch);
+  void complete_host_folders();
   void make_whole();
-  void finish(RunState::Status status);
+  bool finish(RunState::Status status);  // Returns whether they have all epochs.
   void finish_with_fewer_epochs();
   void withdraw_results();
   // Derives all files again if something else has changed one. Returns whether it did.
@@ -70,6 +79,9 @@ class DerivedResults final : public ResultSink {
   bool has_told_of_polling_ = false;
   std::atomic<uint64_t> flows_left_ = 0;
   std::atomic<JobProgress> job_progress_;
+  std::atomic<WallDuration> rewriting_until_ = WallDuration::max();
+  bool needs_all_epochs_ = false;  // for a crash's report, whatever the time
+  std::optional<Laps> laps_;       // from the last epoch on
   std::optional<ResultWriter> writer_;
   bool is_torn_ = false;     // it failed half-way through something
   uint32_t recoveries_ = 0;  // when it began

@@ -6,11 +6,13 @@
 
 namespace slowlight {
 
-WrittenNames names_written_by(ReadableDisk& ledger, std::initializer_list<const History*> histories) {
+WrittenNames names_written_by(ReadableDisk& ledger, std::initializer_list<const History*> histories,
+                              const std::function<void()>& before_each) {
   WrittenNames written;
   std::set<std::string> seen;
   for (const History* history : histories) {
     for (const Manifest& manifest : history->epochs) {
+      before_each();
       const auto segments =
           seen.insert(segments_file(manifest)).second ? load_segments(ledger, manifest) : std::nullopt;
       if (segments) written.add(merge_packed(*segments));

@@ -8,8 +8,10 @@
 
 namespace slowlight {
 
-// As far as their epochs are sound.
-WrittenNames names_written_by(ReadableDisk& ledger, std::initializer_list<const History*> histories);
+// As far as their epochs are sound. It unpacks them all, unless `before_each` throws.
+WrittenNames names_written_by(
+    ReadableDisk& ledger, std::initializer_list<const History*> histories,
+    const std::function<void()>& before_each = [] {});
 
 // Whether it was finished, and tells of a failure that `history` has not got past.
 bool crash_report_stands(const Path& crash, const History& history);

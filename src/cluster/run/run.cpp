@@ -12,6 +12,8 @@ namespace slowlight {
 using Phase = Coordinator::Phase;
 using Status = Outcome::Status;
 
+constexpr double kLongEndSeconds = 2;  // A short run that met no trouble has no log.
+
 Run::Run(Surroundings surroundings, Job job)
     : RunCourse(std::move(job), surroundings.pool, surroundings.policy, surroundings.state_outlasts_output),
       surroundings_(std::move(surroundings)),
@@ -178,6 +180,7 @@ void Run::write_results(std::function<void()> first) {
 void Run::end(Outcome outcome) {
   may_await_room_ = false;
   if (watch_ && outcome.status == Status::kInterrupted) watch_->stop_waiting();
+  if (outcome.status == Status::kInterrupted) results_.hurry();
   RunCourse::end(std::move(outcome));
 }
 
@@ -281,6 +284,8 @@ void Run::conclude(Outcome outcome, bool was_complete) {
       },
       [this, outcome, complete, table](const JobResult& result) mutable {
         if (result.error && complete) outcome = {Status::kAborted, describe_own(result.error)};
+        if (const auto& steps = results_.steps_of_end(); steps && steps->total_s() >= kLongEndSeconds)
+          log_.record(fmt::format("the end took {:.1f} s: {}", steps->total_s(), steps->text()));
         surroundings_.progress.clear();
         if (!job_.quiet || !complete) std::fputs(table->c_str(), complete ? stdout : stderr);
         leave(outcome);

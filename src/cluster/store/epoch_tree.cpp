@@ -14,7 +14,7 @@ EpochTree::EpochTree(std::span<const Holder> holders, ReadableDisk& ledger, cons
   for (std::string& name : ledger.list("")) in_ledger_.insert(std::move(name));
   for (const Manifest& manifest : history.epochs) {
     if (manifest.is_stand_in()) continue;
-    const bool is_sound = !history.unproven.contains(manifest.epoch) || load_segments(ledger, manifest);
+    const bool is_sound = !history.unproven.contains(manifest.epoch) || has_sound_segments(ledger, manifest);
     add({manifest, history.model, nullptr, true, is_sound});
     if (is_sound) sound_.insert({manifest.epoch, manifest.incarnation});
   }

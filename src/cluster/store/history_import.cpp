@@ -138,7 +138,7 @@ class HistoryImport {
         continue;
       }
       ++taken_;
-      if (load_segments(ledger_, manifest)) continue;
+      if (has_sound_segments(ledger_, manifest)) continue;
       ledger_.bar_others();
       store_segments(ledger_, manifest, *segments);
       join_before(*attempt, segments_file(manifest));

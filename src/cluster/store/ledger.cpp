@@ -148,7 +148,7 @@ History read_history(ReadableDisk& ledger, RunRecord run, bool reads_segments) {
       history.model = *next->model;
     }
     history.incarnations = std::max(history.incarnations, next->manifest.incarnation.number);
-    if (reads_segments && !load_segments(ledger, next->manifest)) history.unproven.insert(epoch);
+    if (reads_segments && !has_sound_segments(ledger, next->manifest)) history.unproven.insert(epoch);
     history.epochs.push_back(std::move(next->manifest));
     if (!strays.empty()) strays.erase(history.head());
   }

@@ -111,6 +111,9 @@ void remove_strays(Disk& ledger, const History& history);
 // A committed epoch's segments, by partition. Nothing if they are damaged.
 std::optional<std::vector<Bytes>> load_segments(ReadableDisk& ledger, const Manifest& manifest);
 
+// Whether that would give any, which is several times as quick to tell.
+bool has_sound_segments(ReadableDisk& ledger, const Manifest& manifest);
+
 // Only those of `parts`, and of those the sound ones. It reads nothing else.
 std::map<PartitionId, Bytes> load_some_segments(ReadableDisk& ledger, const Manifest& manifest,
                                                 const std::set<PartitionId>& parts);

@@ -1,5 +1,9 @@
 // The files of a ledger that hold its epochs' segments.
+#define XXH_STATIC_LINKING_ONLY
+#include <xxhash.h>
+
 #include <algorithm>
+#include <atomic>
 
 #include "base/side_by_side.hpp"
 #include "cluster/store/ledger.hpp"
@@ -8,6 +12,25 @@
 #include "results/segment.hpp"
 
 namespace slowlight {
+namespace {
+
+// It stays in a core's cache, and malloc gives the same memory for the next. A whole file's would be new
+// pages, which cost more than the reading and the checksum together.
+constexpr uint64_t kPieceBytes = 512 << 10;
+
+bool matches_at(ReadableDisk& ledger, const std::string& name, uint64_t offset, const SegmentRef& reference) {
+  XXH3_state_t state;
+  XXH3_64bits_reset(&state);
+  for (const uint64_t end = offset + reference.bytes; offset < end;) {
+    const Bytes piece = ledger.read_or_none(name, offset, std::min(end - offset, kPieceBytes));
+    if (piece.empty()) return false;
+    XXH3_64bits_update(&state, piece.data(), piece.size());
+    offset += piece.size();
+  }
+  return XXH3_64bits_digest(&state) == reference.checksum;
+}
+
+}  // namespace
 
 std::string segments_file(const Manifest& manifest) {
   return name_of(manifest.epoch, manifest.incarnation) + ".segments";
@@ -37,6 +60,20 @@ std::optional<std::vector<Bytes>> load_segments(ReadableDisk& ledger, const Mani
   };
   if (!ledger.read_accepted(segments_file(manifest), is_sound)) return std::nullopt;
   return segments;
+}
+
+// A small file may have been joined, and one that fails here may have another copy.
+bool has_sound_segments(ReadableDisk& ledger, const Manifest& manifest) {
+  const std::string name = segments_file(manifest);
+  std::vector<uint64_t> offsets = {0};
+  for (const SegmentRef& reference : manifest.segments) offsets.push_back(offsets.back() + reference.bytes);
+  std::atomic<bool> is_sound =
+      offsets.back() > kPieceBytes && ledger.read_or_none(name, offsets.back() - 1, 2).size() == 1;
+  const auto check = [&](size_t part) {
+    if (is_sound && !matches_at(ledger, name, offsets[part], manifest.segments[part])) is_sound = false;
+  };
+  side_by_side(manifest.segments.size(), check, std::min(offsets.back() / kPieceBytes, busy_threads()));
+  return is_sound || load_segments(ledger, manifest);
 }
 
 std::map<PartitionId, Bytes> load_some_segments(ReadableDisk& ledger, const Manifest& manifest,

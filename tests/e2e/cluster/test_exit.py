@@ -13,12 +13,12 @@ from harness import PATIENCE_S, SLOWLIGHT, experiment, fat_tree, program, wait_u
 
 def test_an_interrupted_run_counts_down_the_flows_that_it_lists(lab):
     """A terminal's line is redrawn ten times as often, so fewer flows will do."""
-    settings = experiment(program(0, "sleep", "100"), topology=fat_tree(2, 2, 16), dilation=10_000,
+    settings = experiment(program(0, "sleep", "1000"), topology=fat_tree(2, 2, 16), dilation=1, stop="1000s",
                           traffic={"sizes": "10kB", "load": 0.5, "duration": "100ms"})
     screen, terminal = pty.openpty()
     output = lab.start(settings, "--epoch", "100ms", preexec_fn=lambda: os.dup2(terminal, 2))
     os.close(terminal)
-    wait_until(lambda: output.virtual_ns > 0)
+    wait_until(lambda: output.virtual_ns > 100e6)
     output.process.terminate()
     shown = b""
     with contextlib.suppress(OSError):  # A terminal ends with an error.

@@ -181,7 +181,8 @@ def test_an_interrupted_run_counts_only_flows_that_were_due_and_is_not_pooled(la
     due = [flow for flow in cut.table("flows.csv") if int(flow["start_ns"]) < cut.virtual_ns]
     flows = cut.summary["flows"]
     assert flows["slowdown"][-1]["flows"] == len(due) == flows["total"] - flows["never_due"] < flows["total"]
-    assert flows["offered_load"] == pytest.approx(0.001, rel=0.05)
+    capacity_bits = 4 * 100 * (cut.virtual_ns - flows["load_from_ns"])
+    assert flows["offered_load"] == pytest.approx(len(due) * 8000 / capacity_bits)
 
     both, alone = data_of_report(lab, whole.path, cut.path), data_of_report(lab, whole.path)
     assert sum(len(group["runs"]) for group in both["groups"]) == 2

@@ -1,0 +1,61 @@
+// The part of DerivedResults that looks after crash/.
+#include "cluster/run/copy_tree.hpp"
+#include "cluster/run/derived_results.hpp"
+#include "cluster/run/old_results.hpp"
+#include "results/segment.hpp"
+
+namespace slowlight {
+
+void DerivedResults::remove_old_crash(const History& history) {
+  if (!std::exchange(holds_old_crash_, false)) return;
+  if (const Path aside = remove_crash_report(path_ / "crash", ledger(), history); !aside.empty())
+    notify_(fmt::format("crash/ held files that the run did not write. They are now in {}", aside.string()));
+}
+
+void DerivedResults::record_crash(const supervisor::HostFailure& failure, const Segment& epoch,
+                                  const Pins& pins) {
+  needs_all_epochs_ = true;
+  if (!has_begun_) derive(tidy_ledger(), 0);
+  make_whole();
+  remove_old_crash(history_);
+  const Path crash = path_ / "crash";
+  const std::string host = fmt::format("h{}", failure.host);
+  RoomWait::make_folders(crash);
+  // After the SIGTERM that ends a run, the others have run to their ends on any placement.
+  const bool is_at_end = epoch.measurements.contains(Segment::kFailedAtEnd);
+  std::span<const FileOp> ops = epoch.file_ops;
+  if (!is_at_end) {
+    ops = {std::ranges::lower_bound(ops, failure.host, {}, &FileOp::host),
+           std::ranges::upper_bound(ops, failure.host, {}, &FileOp::host)};
+  }
+  std::set<std::string> kept = {host};
+  for (const FileOp& op : ops) kept.insert(fmt::format("h{}", op.host));
+  for (const std::string& name : kept) {
+    if (fs::exists(path_ / "hosts" / name)) copy_tree(path_ / "hosts" / name, crash / name);
+  }
+  apply_file_ops(crash, ops);
+  const Bytes segment = pack_segment(epoch);  // this and the pins are for `replay`
+  if (is_private_segment(segment)) fs::permissions(crash, fs::perms::owner_all);
+  replace_file(crash / "segment", segment);
+  replace_file(crash / "pins", encode(pins));
+
+  const Topology topology(run_.inputs().experiment.topology);
+  const bool is_host = failure.host < topology.hosts();
+  std::string report = fmt::format("{}\n\n{}: {}\nvirtual_ns: {}\ncommitted_ns: {}\n\n", failure.reason,
+                                   is_host ? "host" : "switch", topology.name(node_of(failure.host)),
+                                   to_ns(failure.time), to_ns(epoch.start));
+  if (is_host) report += host + "/ holds this host's files as they were at the failure. ";
+  report += "What follows committed_ns is uncommitted, and is in none of the results.\n";
+  if (kept.size() > 1) report += "The other folders are of the hosts that wrote at the end of the run.\n";
+  writer_->add_failed_epoch(epoch, failure.time);
+  file_asks_.add_epoch(epoch);
+  failure_ = failure.time;
+  failed_pins_ = pins;
+  identity_is_stale_ = true;
+  if (const std::string remarks = writer_->remarks(); !remarks.empty()) report += '\n' + remarks;
+  if (!failure.backtrace.empty()) report += "\nbacktrace:\n" + failure.backtrace;
+  replace_file(crash / "report.txt", report);
+  sync_tree(crash);
+}
+
+}  // namespace slowlight
