@@ -1,4 +1,4 @@
-// The ways to divide a network that place() and relieve() choose from. Each is a list of owners, by element.
+// The ways to divide a network that place() and regroup() choose from. Each is a list of owners, by element.
 #pragma once
 
 #include <span>

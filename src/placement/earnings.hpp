@@ -1,5 +1,7 @@
-// What a shift would have saved, since that was last nothing. As with renting skis, it is made once that has
-// paid for it. Each one that is made raises the price for a while, so that noise is chased ever more rarely.
+// The one rule for when a change has paid. It is credited with what it would have saved, since that was last
+// nothing. As with renting skis, it is made once that is its price, if it is likely to repay that twice more.
+// Each one that is made raises the price for a while, so that a load which keeps changing, or a share that is
+// slow anywhere, is chased ever more rarely.
 #pragma once
 
 #include <algorithm>
@@ -9,35 +11,41 @@ namespace slowlight::placement {
 
 class Earnings {
  public:
-  struct Terms {
-    double noise = 0;      // a smaller gain never adds up
-    double due = 1;        // the part of a shift's cost that must have been lost
-    double dearer_by = 1;  // after each shift
+  // What has passed counts for about as long as so many changes take, and a gain is taken to last as long.
+  static constexpr double kMemoryCosts = 25;
+
+  struct Price {
+    double cost_s = 0;
+    double left_s = 0;  // that the run is likely to go on as it is
+
+    bool is_repaid_by(double gain) const {
+      return gain * std::min(left_s, std::max(kLastsSecondsMin, kMemoryCosts * cost_s)) >= 2 * cost_s;
+    }
   };
 
-  explicit Earnings(Terms terms) : terms_(terms) {}
+  explicit Earnings(double dearer_by) : dearer_by_(dearer_by) {}
 
-  // An epoch would have been shorter by the share `gain`. Returns whether the shift has now been paid for.
-  bool add(double gain, double wall_s, double shift_s) {
-    patience_ = std::max(1.0, patience_ * std::exp(-wall_s / (kPatienceLastsShifts * shift_s)));
-    const double due_s = terms_.due * patience_ * shift_s;
-    saved_s_ =
-        std::clamp(saved_s_ + std::min((gain - terms_.noise) * wall_s, kOfDueAtOnce * due_s), 0.0, due_s);
-    return saved_s_ >= due_s;
+  // An epoch would have been shorter by the share `gain`. Returns whether the change is due.
+  bool add(double gain, double wall_s, Price price) {
+    patience_ = std::max(1.0, patience_ * std::exp(-wall_s / (kMemoryCosts * price.cost_s)));
+    const double due_s = patience_ * std::min(price.cost_s, kEvidenceSecondsMax);
+    saved_s_ = price.left_s > 0 ? std::clamp(saved_s_ + (gain - kNoise) * wall_s, 0.0, due_s) : 0;
+    return saved_s_ >= due_s && price.is_repaid_by(gain);
   }
 
-  bool has_any() const { return saved_s_ > 0; }
   void forget() { saved_s_ = 0; }
   void spend() {
     forget();
-    patience_ *= terms_.dearer_by;
+    patience_ *= dearer_by_;
   }
 
  private:
-  static constexpr double kOfDueAtOnce = 0.7;  // so that one bad epoch moves nothing
-  static constexpr double kPatienceLastsShifts = 20;
+  static constexpr double kNoise = 0.04;  // a smaller gain never adds up
+  // A change among many machines takes long, but this much loss is as sure a sign there as among few.
+  static constexpr double kEvidenceSecondsMax = 2;
+  static constexpr double kLastsSecondsMin = 25;
 
-  Terms terms_;
+  double dearer_by_;
   double saved_s_ = 0;
   double patience_ = 1;
 };

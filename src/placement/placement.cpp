@@ -289,11 +289,6 @@ std::optional<Placement> place_if(const Layout& layout, std::span<const double> 
   return best_of(candidates, capacities, loads);
 }
 
-Placement relieve(const Layout& layout, const Placement& placement, std::span<const double> capacities,
-                  std::span<const double> loads) {
-  return best_of(shed_alike(layout, placement, capacities, loads, {placement}), capacities, loads);
-}
-
 std::optional<Placement> regroup(const Layout& layout, const Placement& placement,
                                  std::span<const double> capacities, std::span<const double> loads) {
   // The new team is numbered first, and then those of the old that nobody takes over from.

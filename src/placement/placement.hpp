@@ -18,6 +18,8 @@ namespace slowlight::placement {
 // A machine takes on more only if it has so many times the memory that it will then need, and keeps it if so.
 inline constexpr double kRoomToEnter = 1.75, kRoomToStay = 1.25;
 
+using Team = std::vector<PartitionId>;  // ascending
+
 struct Placement {
   uint32_t partitions = 1;
   Owners owners;  // the hosts come first
@@ -68,13 +70,9 @@ std::optional<Placement> place_if(const Layout& layout, std::span<const double> 
                                   std::span<const double> loads, SyncMode sync, Aim aim,
                                   const std::function<bool(const Placement&)>& suit);
 
-// Evens out a placement under measured `loads`, with the same window and cut. What an element will cost on
-// another machine is a guess, so it moves as few as it can.
-Placement relieve(const Layout& layout, const Placement& placement, std::span<const double> capacities,
-                  std::span<const double> loads);
-
 // Gives all to those with a capacity, with the same window and cut, if that can be done. A newcomer takes
-// over all of one that leaves, and otherwise as little moves as in relieve().
+// over all of one that leaves. What an element will cost on another machine is a guess, so it moves as few
+// others as it can.
 std::optional<Placement> regroup(const Layout& layout, const Placement& placement,
                                  std::span<const double> capacities, std::span<const double> loads);
 

@@ -18,8 +18,7 @@ struct OwnPool {
 // All services, doing nothing.
 class NoServices : public AllServices {
   Division divide(std::span<const MachineInfo>) override { return {}; }
-  placement::Balancer::Remedy review(VirtualTime, VirtualTime, std::span<const EpochCosts>,
-                                     const Prospects&) override {
+  placement::Remedy review(VirtualTime, VirtualTime, std::span<const EpochCosts>, const Prospects&) override {
     return {};
   }
   void note_costs(EpochNumber, VirtualTime, VirtualTime, std::span<const EpochCosts>) override {}

@@ -10,10 +10,11 @@ namespace slowlight::divider_test {
 namespace {
 
 // Rented machines of four cores, as in journal/warm-cores.md. Their speeds differ and wander. Every third has
-// spells in which it is slower, and stalls often.
+// spells in which it is slower, and stalls often. The first `thieved` are robbed for good, of which their
+// probes show little.
 class Rented {
  public:
-  Rented(uint32_t count, uint32_t pods, uint64_t seed)
+  Rented(uint32_t count, uint32_t pods, uint64_t seed, uint32_t thieved = 0)
       : experiment_(parse_experiment(
             fmt::format("stop: 1s\nsync: causal\nprograms: [{{hosts: all, run: [/bin/true]}}]\ntopology: "
                         "{{fat_tree: {{pods: {}, racks_per_pod: 2, hosts_per_rack: 128, rack_uplinks: 2, "
@@ -23,15 +24,17 @@ class Rented {
         weather_(seed),
         luck_(seed + 1000) {
     for (uint32_t id = 0; id < count; ++id) states_.push_back({.lasting = 0.18 * normal(weather_)});
+    for (uint32_t id = 0; id < thieved; ++id) states_[id].theft = 1.3;
     pass(100);
     for (uint32_t id = 0; id < count; ++id) {
-      machines_.push_back({.address = std::to_string(id),
-                           .threads = 4,
-                           .memory_bytes = 16ULL << 30,
-                           .speed = std::exp(0.15 * normal(weather_)) / states_[id].slowness(),
-                           .boot_id = std::to_string(id),
-                           .robbed = states_[id].robbed(),
-                           .round_trip = 2500us});
+      machines_.push_back(
+          {.address = std::to_string(id),
+           .threads = 4,
+           .memory_bytes = 16ULL << 30,
+           .speed = std::exp(0.15 * normal(weather_)) / states_[id].slowness() * (1 + states_[id].theft),
+           .boot_id = std::to_string(id),
+           .robbed = states_[id].probed(),
+           .round_trip = 2500us});
     }
     placement_ = divider_.divide(machines_).placement;
   }
@@ -43,7 +46,11 @@ class Rented {
       const VirtualTime start = reached_;
       reached_ += static_cast<int64_t>(costs[placement_.team().front()].windows) * placement_.stride;
       Partitioner::Prospects prospects{shift_s_, /*move_s=*/8};
-      for (const State& state : states_) prospects.robbed.push_back(state.robbed());
+      for (size_t id = 0; id < states_.size(); ++id) {
+        machines_[id].robbed = costs[id].windows > 0 ? states_[id].robbed() : states_[id].probed();
+        prospects.robbed.push_back(machines_[id].robbed);
+        if (costs[id].windows > 0 && states_[id].theft > 0) thieved_s += costs[id].wall_s;
+      }
       const auto remedy = divider_.review(start, reached_, costs, prospects);
       moves += std::ranges::count(remedy.laggards, false, &placement::Laggard::needs_spare);
       epoch_s = std::min(2 * epoch_s, 4.0);
@@ -54,17 +61,36 @@ class Rented {
     return wall_s_ / to_seconds(reached_ - kTimeZero);
   }
 
-  size_t moves = 0;  // that were asked for, each of which would have been a restore
+  // Its last one. Returns how many pods of the others have changed machine.
+  double lose_a_member() {
+    const PartitionId lost = placement_.team().back();
+    const placement::Placement before = placement_;
+    machines_.erase(machines_.begin() + lost);
+    states_.erase(states_.begin() + lost);
+    placement_ = divider_.divide(machines_).placement;
+    double moved = 0;
+    for (uint32_t pod = 0; pod < experiment_.topology.fat_tree->pods; ++pod) {
+      const PartitionId was = before.owners[ElementId{256 * pod}];
+      moved += was != lost && placement_.owners[ElementId{256 * pod}] + (was > lost) != was;
+    }
+    return moved;
+  }
+
+  placement::Team team() const { return placement_.team(); }
+
+  double thieved_s = 0;  // for which those have worked, together
+  size_t moves = 0;      // that were asked for, each of which would have been a restore
   size_t shifts = 0;
 
  private:
   static constexpr double kPodSeconds = 5e-3;  // of a window
 
   struct State {
-    double lasting = 0, passing = 0, spell = 0;
+    double lasting = 0, passing = 0, spell = 0, theft = 0;
 
-    double slowness() const { return std::exp(lasting + passing) * (1 + spell); }
-    double robbed() const { return 0.03 + spell / 4; }
+    double slowness() const { return std::exp(lasting + passing) * (1 + spell) * (1 + theft); }
+    double robbed() const { return 0.03 + spell / 4 + theft; }
+    double probed() const { return robbed() - 0.95 * theft; }
   };
 
   static double uniform(Random& random) { return (random.below(1 << 20) + 0.5) / (1 << 20); }
@@ -87,7 +113,7 @@ class Rented {
 
   double compute_s(const State& state, double pods) {
     const double calm_s = pods * kPodSeconds * state.slowness() * (1 + 0.08 * normal(luck_));
-    const double stall_s = state.spell > 0 ? 8e-3 : 3e-3;
+    const double stall_s = state.spell + state.theft > 0 ? 8e-3 : 3e-3;
     const bool stalls = uniform(luck_) < 3 * state.robbed() * (calm_s + 5e-3) / 10e-3;
     return calm_s - (stalls ? stall_s * std::log(uniform(luck_)) : 0);
   }
@@ -174,6 +200,25 @@ TEST(Divider, shifts_pay_on_rented_machines_and_none_is_left_out_by_a_restore) {
       EXPECT_LE(run.shifts, 15U);
     }
     EXPECT_GE(fixed, 1.1 * levelled) << count << " machines with " << pods << " pods";
+  }
+}
+
+TEST(Divider, robbed_machines_stay_out_though_their_probes_find_little_and_also_after_a_loss) {
+  constexpr uint32_t kThieved = 4;
+  constexpr double kSeconds = 200;
+  for (uint64_t seed = 0; seed < 3; ++seed) {
+    Rented run(32, 128, seed, kThieved);
+    const double dilation = run.run(kSeconds, /*may_shift=*/true);
+    EXPECT_LE(run.thieved_s, 0.15 * kThieved * kSeconds) << seed;
+    EXPECT_LE(dilation, 1.3 * Rented(32, 128, seed).run(kSeconds, /*may_shift=*/true)) << seed;
+    EXPECT_EQ(run.moves, 0U);
+
+    Rented struck(32, 128, seed, kThieved);
+    struck.run(20, /*may_shift=*/true);
+    for (int losses = 0; losses < 2; ++losses) {
+      EXPECT_LE(struck.lose_a_member(), 128 / 8) << seed;
+      EXPECT_GE(struck.team().front(), kThieved) << seed;
+    }
   }
 }
 

@@ -15,8 +15,8 @@ class EpochTimes : public testing::Test, protected ScriptedWorkers {
  private:
   struct Leaving final : slowlight::Partitioner {
     Division divide(std::span<const MachineInfo>) override { return {{3, {0, 1, 2}}}; }
-    placement::Balancer::Remedy review(VirtualTime start, VirtualTime, std::span<const EpochCosts>,
-                                       const Prospects&) override {
+    placement::Remedy review(VirtualTime start, VirtualTime, std::span<const EpochCosts>,
+                             const Prospects&) override {
       if (start > kTimeZero) return {};
       return {placement::Placement{3, {1, 1, 2}}};
     }

@@ -168,9 +168,9 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
     if (cluster_.picks_teams) return {teams_.start(machines), kToyLookahead};
     return any_division(machines.size());
   }
-  placement::Balancer::Remedy review(VirtualTime, VirtualTime, std::span<const EpochCosts> costs,
-                                     const Prospects& prospects) override {
-    placement::Balancer::Remedy remedy;
+  placement::Remedy review(VirtualTime, VirtualTime, std::span<const EpochCosts> costs,
+                           const Prospects& prospects) override {
+    placement::Remedy remedy;
     if (cluster_.picks_teams) return {teams_.review(prospects.robbed)};
     if (world_.one_in(8)) remedy.shares = any_division(costs.size()).placement;
     // A differing rerun needs spares that have never worked.

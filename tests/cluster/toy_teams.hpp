@@ -1,9 +1,9 @@
-// Has the real Selector choose the simulation's teams, by what the workers' gauges say. Its shifts cost next
+// Has the real Decider choose the simulation's teams, by what the workers' gauges say. Its shifts cost next
 // to nothing, so that there are many.
 #pragma once
 
 #include "cluster/toy_session.hpp"
-#include "placement/selector.hpp"
+#include "placement/decider.hpp"
 
 namespace slowlight {
 
@@ -12,39 +12,43 @@ class ToyTeams {
   placement::Placement start(std::span<const MachineInfo> machines) {
     all_.clear();
     for (const MachineInfo& machine : machines)
-      all_.push_back({.robbed = machine.robbed, .machine = static_cast<uint32_t>(all_.size())});
-    selector_.start(all_.size());
-    team_ = placement::Selector::first_team(all_, std::span(&kGrain, 1), 1e6, 1e-3);
-    return on(team_);
+      all_.push_back({machine.address, 1, machine.robbed, 1e15, static_cast<uint32_t>(all_.size())});
+    decider_.start(all_.size());
+    return placement_ = by(decider_.first_shares(all_, std::span(&kGrain, 1), 1e-3));
   }
 
   std::optional<placement::Placement> review(std::span<const double> robbed) {
     for (size_t id = 0; id < all_.size(); ++id) all_[id].robbed = robbed[id];
-    const std::vector<EpochCosts> costs(team_.size(),
-                                        {.wall_s = 1, .compute_s = 0.4, .exchange_s = 0.6, .windows = 50});
-    const auto team = selector_.observe(all_, team_, 50 * kGrain.stride, costs, {1e-3, 100, kGrain});
-    return team ? std::optional(on(*team)) : std::nullopt;
+    std::vector<EpochCosts> costs(all_.size(), {.wall_s = 1, .windows = 50});
+    for (const PartitionId owner : placement_.owners)
+      costs[owner].compute_s += costs[owner].element_s.emplace_back(0.8 / kToyElements);
+    for (EpochCosts& part : costs) part.exchange_s = 1 - part.compute_s;
+    const auto divide = [this](auto shares, auto) { return by(shares); };
+    return decider_
+        .observe(placement_, all_, 50 * kGrain.stride, costs,
+                 {.shift_s = 1e-3, .move_s = 1, .left_s = 100, .units = kToyElements, .divide = divide})
+        .shares;
   }
 
   // Returns whether any has joined.
   bool follow(const placement::Placement& placement) {
-    const placement::Team before = std::exchange(team_, placement.team());
-    return !std::ranges::includes(before, team_);
+    return !std::ranges::includes(std::exchange(placement_, placement).team(), placement.team());
   }
 
  private:
-  static constexpr placement::Selector::Grain kGrain{kToyElements, kToyLookahead};
+  static constexpr placement::Decider::Grain kGrain{kToyElements, kToyLookahead};
 
-  placement::Placement on(const placement::Team& team) const {
+  placement::Placement by(std::span<const double> shares) const {
     placement::Placement placement{.partitions = static_cast<uint32_t>(all_.size())};
-    for (size_t element = 0; element < kToyElements; ++element)
-      placement.owners.push_back(team[element % team.size()]);
+    for (size_t turn = 0; placement.owners.size() < kToyElements; ++turn) {
+      if (shares[turn % shares.size()] > 0) placement.owners.emplace_back(turn % shares.size());
+    }
     return placement;
   }
 
-  placement::Selector selector_;
-  std::vector<placement::Selector::Candidate> all_;
-  placement::Team team_;
+  placement::Decider decider_{std::vector(kToyElements, 1e6 / kToyElements), /*picks_team=*/true};
+  std::vector<placement::Candidate> all_;
+  placement::Placement placement_;
 };
 
 }  // namespace slowlight

@@ -141,7 +141,7 @@ TEST(Placement, relief_keeps_the_cut_by_planes) {
   const std::vector<double> capacities(32, 1);
   const Placement before = network.on(32);
   for (const ElementId id : before.elements_of(6)) network.loads[id] *= 3;
-  const Placement after = relieve(network.layout, before, capacities, network.loads);
+  const Placement after = regroup(network.layout, before, capacities, network.loads).value();
   EXPECT_EQ(after.cut, Cut::kPlanes);
   EXPECT_LE(after.imbalance(capacities, network.loads), 1.15);
 }
@@ -177,7 +177,7 @@ TEST(Placement, relief_moves_whole_racks_and_few) {
   const std::vector<double> capacities(8, 1);
   const Placement before = network.on(8);
   for (const ElementId id : before.elements_of(6)) network.loads[id] *= 2;
-  const Placement after = relieve(network.layout, before, capacities, network.loads);
+  const Placement after = regroup(network.layout, before, capacities, network.loads).value();
   EXPECT_LE(after.imbalance(capacities, network.loads), 1.06);
   int moved = 0;
   for (HostId host = 0; host < 4096; ++host) {
@@ -192,7 +192,7 @@ TEST(Placement, relief_never_shortens_the_window) {
     Network network(shape, shape == kRing ? "1us" : "{host: 250ns, aggregation: 1us, core: 4us}");
     const Placement before = network.on(2);
     std::fill_n(network.loads.begin(), 4, 50);
-    EXPECT_EQ(relieve(network.layout, before, std::array{1.0, 1.0}, network.loads).lookahead,
+    EXPECT_EQ(regroup(network.layout, before, std::array{1.0, 1.0}, network.loads).value().lookahead,
               before.lookahead);
   }
 }

@@ -39,12 +39,5 @@ TEST(Laps, half_of_two_members_is_the_sooner) {
   EXPECT_EQ(all[2].most_s, all[2].half_s);
 }
 
-TEST(Laps, a_late_start_counts_as_a_members_own_time) {
-  const std::vector<EpochCosts> all = costs();
-  const auto times_s = own_times_s(std::span(all).first(20));
-  EXPECT_NEAR(times_s[5][9], 0.014, 1e-5);
-  EXPECT_NEAR(times_s[19][9], 0.002, 1e-5);
-}
-
 }  // namespace
 }  // namespace slowlight::pacing::laps_test

@@ -9,8 +9,7 @@
 #include <string>
 
 #include "cluster/protocol/messages.hpp"
-#include "placement/balancer.hpp"
-#include "placement/selector.hpp"
+#include "placement/decider.hpp"
 #include "results/records.hpp"
 
 namespace slowlight {
@@ -46,7 +45,7 @@ class Partitioner {
     double shift_s = 0;  // what each kind of change costs
     double move_s = 0;
     std::vector<MachineInfo> spares;  // the best first
-    bool seeks_strongest = false;     // as in placement::Balancer
+    bool seeks_strongest = false;     // as in placement::Decider
     std::vector<double> robbed;       // by partition, as in MachineInfo
   };
 
@@ -71,9 +70,8 @@ class Partitioner {
   // ---- Speed.
 
   // After an epoch, with the costs of all: what would make the run faster.
-  virtual placement::Balancer::Remedy review(VirtualTime start, VirtualTime end,
-                                             std::span<const EpochCosts> costs,
-                                             const Prospects& prospects) = 0;
+  virtual placement::Remedy review(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs,
+                                   const Prospects& prospects) = 0;
 
   // The shares that review() gave now hold.
   virtual void on_shifted(const placement::Placement& /*placement*/) {}

@@ -1,7 +1,6 @@
 #include "cluster/run/capacities.hpp"
 
 #include <map>
-#include <set>
 
 #include "base/median.hpp"
 
@@ -27,12 +26,6 @@ std::vector<double> capacities_of(std::span<const MachineInfo> machines) {
     capacities.push_back(machine.threads * (ratio > kSpeedNoise || ratio < 1 / kSpeedNoise ? ratio : 1));
   }
   return capacities;
-}
-
-size_t count_machines(std::span<const MachineInfo> workers) {
-  std::set<std::string_view> ids;
-  for (const MachineInfo& worker : workers) ids.insert(worker.boot_id);
-  return ids.size();
 }
 
 bool are_alike(double a, double b) { return std::max(a, b) < kSpeedNoise * std::min(a, b); }

@@ -13,6 +13,4 @@ std::vector<double> capacities_of(std::span<const MachineInfo> machines);
 
 bool are_alike(double a, double b);
 
-size_t count_machines(std::span<const MachineInfo> workers);
-
 }  // namespace slowlight

@@ -1,7 +1,4 @@
-// Divides a run's elements among machines, in proportion to their threads and their measured speed. The
-// Selector says which of them take part, and the Balancer, which knows only those, evens out their shares.
-// Among many separate machines the Leveller does both, once the run has started. The Bearing has the last
-// word.
+// Makes placements of what the Decider chooses, as far as the Bearing allows.
 #pragma once
 
 #include <map>
@@ -13,7 +10,7 @@
 #include "cluster/run/bearing.hpp"
 #include "cluster/run/capacities.hpp"
 #include "experiment/experiment.hpp"
-#include "placement/leveller.hpp"
+#include "placement/decider.hpp"
 #include "sync/pacing/dilation.hpp"
 
 namespace slowlight {
@@ -24,9 +21,9 @@ class Divider final : public Partitioner {
   Divider(const Experiment& experiment, bool picks_team);
 
   Division divide(std::span<const MachineInfo> machines) override;
-  placement::Balancer::Remedy review(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs,
-                                     const Prospects& prospects) override;
-  void on_shifted(const placement::Placement& placement) override;
+  placement::Remedy review(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs,
+                           const Prospects& prospects) override;
+  void on_shifted(const placement::Placement& placement) override { placement_ = placement; }
 
   void note_use(std::span<const EpochCosts> costs) override { bearing_.note_use(placement_, costs); }
   bool can_hold(std::span<const MachineInfo> machines, double margin) override {
@@ -56,28 +53,17 @@ class Divider final : public Partitioner {
 
  private:
   Division with_bound(placement::Placement placement) const;
-  std::vector<double> as_known(std::span<const MachineInfo> machines, std::vector<double> claimed);
   void note_rounds(Duration length, std::span<const EpochCosts> costs);
   pacing::Size size_of(std::span<const MachineInfo> machines);
   Duration round_cost(size_t machines) const;
-  std::vector<placement::Selector::Candidate> candidates() const;
-  placement::Selector::Grain grain_of(const placement::Placement& placement) const;
-  placement::Placement place_on(const placement::Team& team) const;
-  placement::Placement place_on_all() const;
+  placement::Decider::Grain grain_of(const placement::Placement& placement) const;
+  placement::Placement place_by(std::span<const double> shares) const;
   placement::Placement first_placement();
-  void start_balancer();
-  std::optional<placement::Placement> regroup(const placement::Team& team) const;
-  placement::Balancer::Remedy balance(std::span<const EpochCosts> costs, const Prospects& prospects,
-                                      double left_s);
-  void select(Duration length, std::span<const EpochCosts> costs, const Prospects& prospects, double left_s,
-              placement::Balancer::Remedy& remedy);
+  std::optional<placement::Placement> mend(std::span<const MachineInfo> before) const;
   std::optional<placement::Placement> with_shares(std::span<const double> shares,
                                                   std::span<const double> loads) const;
-  void level(std::span<const EpochCosts> all, std::span<const EpochCosts> costs, const Prospects& prospects,
-             double left_s, placement::Balancer::Remedy& remedy);
-  void name_idle_laggards(const EpochCosts& any, std::vector<placement::Laggard>& laggards);
-  placement::Balancer::Remedy drawn_remedy();
-  placement::Balancer::Remedy checked(placement::Balancer::Remedy remedy) const;
+  std::optional<placement::Placement> drawn_shares();
+  std::optional<placement::Placement> checked(std::optional<placement::Placement> next) const;
   void keep_needed(std::vector<placement::Laggard>& laggards, std::span<const EpochCosts> costs,
                    std::span<const MachineInfo> spares);
   double wall_s_left(VirtualTime start, VirtualTime end, std::span<const EpochCosts> costs) const;
@@ -87,20 +73,11 @@ class Divider final : public Partitioner {
   Layout layout_;
   std::vector<double> loads_;
   Bearing bearing_{experiment_, layout_};
-  placement::Balancer balancer_{layout_, loads_};
-  placement::Selector selector_;
-  placement::Leveller leveller_{loads_};
-  const bool picks_team_;
-  bool levels_ = false;
+  placement::Decider decider_;
   std::optional<Spreading> spread_;
   bool is_outdated_ = false;  // the placement, though the machines are the same
   std::vector<MachineInfo> machines_;
-  std::vector<double> claimed_, known_;  // their capacities; the Balancer knows better of the team
-  std::vector<double> calm_;             // what each has shown, without what it was robbed of
-  bool is_warm_ = false;                 // the placement has had an epoch
-  std::vector<double> idle_stalls_s_;    // what each has cost the run while it sat out, less some noise
   placement::Placement placement_;
-  placement::Team team_;
   double causal_strides_ = 1;     // how many of this division's strides a causal one would have
   double lone_round_cost_s_ = 0;  // the virtual time that one machine could compute while a round takes place
   std::optional<Random> draws_;   // SLOWLIGHT_TEST_SHIFTS=SEED has elements shift at random

@@ -8,8 +8,6 @@ namespace slowlight::pacing {
 namespace {
 
 constexpr double kEarly = 0.25, kMost = 0.9;
-// A relay that is late keeps a whole row of a grid from opening.
-constexpr double kWaitingTogether = 0.8;
 
 void subtract(Lap& lap, double seconds) {
   for (float* time : {&lap.opened_s, &lap.computed_s, &lap.sent_s}) *time -= static_cast<float>(seconds);
@@ -44,21 +42,6 @@ std::vector<std::vector<Lap>> aligned(std::vector<std::vector<Lap>> laps) {
 }
 
 }  // namespace
-
-std::vector<std::vector<double>> own_times_s(std::span<const EpochCosts> costs) {
-  std::vector<std::vector<Lap>> laps(costs.size());
-  std::ranges::transform(costs, laps.begin(), &EpochCosts::laps);
-  laps = aligned(std::move(laps));
-  std::vector<std::vector<double>> times_s(laps.size());
-  std::vector<double> opened_s(laps.size());
-  for (size_t window = 0; window < laps.front().size(); ++window) {
-    std::ranges::transform(laps, opened_s.begin(), [&](const auto& own) { return own[window].opened_s; });
-    const double excused_s = quantile(opened_s, kWaitingTogether);
-    for (size_t place = 0; place < laps.size(); ++place)
-      times_s[place].push_back(laps[place][window].sent_s - std::min(opened_s[place], excused_s));
-  }
-  return times_s;
-}
 
 void note_finishes(std::span<EpochCosts> all) {
   std::vector<EpochCosts*> team;

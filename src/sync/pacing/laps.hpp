@@ -11,10 +11,6 @@
 
 namespace slowlight::pacing {
 
-// By member and window: how long it took to compute and send, and by how much it opened later than nearly all
-// others. `costs` are of the team.
-std::vector<std::vector<double>> own_times_s(std::span<const EpochCosts> costs);
-
 // Fills in what the members' costs say of that. Those that sat out are passed over.
 void note_finishes(std::span<EpochCosts> all);
 
