@@ -122,10 +122,11 @@ Bytes compress(ByteView bytes, std::span<const RepeatHint> hints) {
   });
 }
 
-Bytes decompress(ByteView frame, size_t bytes_max) {
+Bytes decompress(ByteView frame, size_t bytes_max, Bytes spare) {
   const unsigned long long size = ZSTD_findDecompressedSize(frame.data(), frame.size());
   if (size >= ZSTD_CONTENTSIZE_ERROR || size > bytes_max) throw Error("compressed data has a damaged header");
-  Bytes bytes(size, '\0');
+  Bytes bytes = std::move(spare);
+  bytes.resize(size);
   // That has checked every frame's header and length. Short frames make one part with those that follow.
   std::vector<std::pair<std::span<char>, ByteView>> parts;
   std::span<char> room = bytes;

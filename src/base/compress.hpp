@@ -27,7 +27,8 @@ struct RepeatHint {
 // only room.
 Bytes compress(ByteView bytes, std::span<const RepeatHint> hints);
 
-// What one of those made. Throws Error if it is damaged or would exceed `bytes_max`.
-Bytes decompress(ByteView frame, size_t bytes_max);
+// What one of those made. Throws Error if it is damaged or would exceed `bytes_max`. It uses the memory of
+// `spare`.
+Bytes decompress(ByteView frame, size_t bytes_max, Bytes spare = {});
 
 }  // namespace slowlight

@@ -1,5 +1,8 @@
 #include "base/frame_reader.hpp"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/compress.hpp"
 #include "base/table_reader.hpp"
 
@@ -15,22 +18,21 @@ std::optional<Bytes> FrameReader::next() {
   while (true) {
     if (const size_t size = ZSTD_findFrameCompressedSize(unread_.data(), unread_.size());
         !unread_.empty() && !ZSTD_isError(size)) {
-      Bytes frame = unread_.substr(0, size);
-      unread_.erase(0, size);
       has_begun_ = true;
-      return frame;
+      return Bytes(std::exchange(unread_, unread_.substr(size)).substr(0, size));
     }
     const size_t held = unread_.size();
-    unread_.resize(held + kReadBytes);
-    unread_.resize(held + file_.read(&unread_[held], kReadBytes).gcount());
+    std::char_traits<char>::move(buffer_.data(), unread_.data(), held);
+    buffer_.resize(std::max(buffer_.size(), held + kReadBytes));
+    unread_ = ByteView(buffer_).substr(0, held + file_.read(&buffer_[held], kReadBytes).gcount());
     if (unread_.empty() && has_begun_) return std::nullopt;
     if (unread_.size() == held || held > kFrameBytesMax)
       throw BadRecord("{} is missing, damaged or cut short", name_);
   }
 }
 
-Bytes FrameReader::rows_of(ByteView frame) const try {
-  return decompress(frame, kFrameBytesMax);
+Bytes FrameReader::rows_of(ByteView frame, Bytes spare) const try {
+  return decompress(frame, kFrameBytesMax, std::move(spare));
 } catch (const Error& error) {
   throw BadRecord("{}: {}", name_, error.what());
 }

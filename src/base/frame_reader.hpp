@@ -16,13 +16,14 @@ class FrameReader {
   // Nothing at the end. The first has the header.
   std::optional<Bytes> next();
 
-  // Any thread may call it.
-  Bytes rows_of(ByteView frame) const;
+  // Any thread may call it. It uses the memory of `spare`.
+  Bytes rows_of(ByteView frame, Bytes spare = {}) const;
 
  private:
   const std::string name_;
   std::ifstream file_;
-  Bytes unread_;
+  Bytes buffer_;
+  ByteView unread_;  // its end
   bool has_begun_ = false;
 };
 

@@ -9,18 +9,19 @@
 namespace slowlight {
 namespace {
 
-// Cells are too short for memchr to pay, and a test of each byte is guessed wrong once a cell.
-void for_each_comma(std::string_view line, auto&& visit) {
-  constexpr size_t kStep = sizeof(__m128i);
-  for (; line.size() >= kStep; line.remove_prefix(kStep)) {
-    const __m128i bytes = _mm_loadu_si128(reinterpret_cast<const __m128i*>(line.data()));
-    for (uint32_t found = _mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_set1_epi8(','))); found != 0;
-         found &= found - 1)
-      visit(line.data() + std::countr_zero(found));
+// Cells are too short for memchr to pay, and a test of each byte is guessed wrong once a cell. So a row is
+// searched this many bytes at a time.
+constexpr size_t kStepBytes = 64;
+
+// Sets the bit of each of those bytes that is `letter`.
+uint64_t places_of(char letter, const char* bytes) {
+  uint64_t places = 0;
+#pragma GCC unroll 4
+  for (size_t at = 0; at < kStepBytes; at += sizeof(__m128i)) {
+    const __m128i some = _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes + at));
+    places |= static_cast<uint64_t>(_mm_movemask_epi8(_mm_cmpeq_epi8(some, _mm_set1_epi8(letter)))) << at;
   }
-  for (const char& c : line) {
-    if (c == ',') visit(&c);
-  }
+  return places;
 }
 
 }  // namespace
@@ -31,8 +32,7 @@ TableReader::TableReader(const Path& path, std::string_view header)
       zstd_(path.extension() == ".zst" ? ZSTD_createDCtx() : nullptr, ZSTD_freeDCtx) {
   if (!file_) throw BadRecord("{} is missing", path.string());
   const bool has_header = next();
-  expect(has_header && line_.starts_with(header), "the header should be {}", header);
-  columns_ = cells_.size();
+  expect(has_header && line().starts_with(header), "the header should be {}", header);
 }
 
 TableReader::TableReader(std::string name, std::string_view rows, size_t columns, uint64_t rows_before)
@@ -42,7 +42,7 @@ TableReader::TableReader(std::string name, std::string_view rows, size_t columns
       columns_(columns),
       row_(rows_before) {}
 
-bool TableReader::refill() {
+[[gnu::noinline]] bool TableReader::refill() {
   if (!file_.is_open()) return false;
   buffer_.erase(0, buffer_.size() - unread_.size());
   std::array<char, 65536> block;
@@ -60,48 +60,61 @@ bool TableReader::refill() {
   return size > 0;
 }
 
-bool TableReader::next() {
-  size_t end = 0;
-  while ((end = unread_.find('\n')) == std::string::npos) {
-    if (refill()) continue;
-    expect(unread_.empty() && !inside_frame_, "the file is cut short");
-    return false;
+void TableReader::fail(fmt::string_view format, fmt::format_args arguments) const {
+  throw BadRecord("{}:{}: {}", name_, row_, fmt::vformat(format, arguments));
+}
+
+// Fills starts_, and returns the number of cells. That is 0 if the row has no end yet.
+size_t TableReader::cut_row() {
+  size_t cells = 0;
+  std::array<char, kStepBytes> last;
+  for (size_t done = 0; done < unread_.size(); done += kStepBytes) {
+    if (starts_.size() < cells + kStepBytes + 2) starts_.resize(2 * (cells + kStepBytes));
+    const char *from = &unread_[done], *bytes = from;
+    if (unread_.size() - done < kStepBytes) {
+      last.fill(0);
+      unread_.copy(last.data(), last.size(), done);
+      bytes = last.data();
+    }
+    const uint64_t ends = places_of('\n', bytes);
+    const char** starts = starts_.data();
+    for (uint64_t found = (places_of(',', bytes) | ends) & (ends ^ (ends - 1)); found != 0;
+         found &= found - 1)
+      starts[++cells] = from + std::countr_zero(found) + 1;
+    if (ends == 0) continue;
+    starts[0] = unread_.data();
+    return cells;
+  }
+  return 0;
+}
+
+[[gnu::flatten]] bool TableReader::next() {
+  size_t cells = 0;
+  while ((cells = cut_row()) == 0) {
+    // A long row is not cut again for each piece of it.
+    do {
+      if (refill()) continue;
+      expect(unread_.empty() && !inside_frame_, "the file is cut short");
+      return false;
+    } while (unread_.find('\n') == std::string::npos);
   }
   ++row_;
-  line_ = unread_.substr(0, end);
-  unread_.remove_prefix(end + 1);
-  cells_.clear();
-  const char* cell = line_.data();
-  for_each_comma(line_,
-                 [&](const char* comma) { cells_.emplace_back(std::exchange(cell, comma + 1), comma); });
-  cells_.emplace_back(cell, line_.end());
-  expect(columns_ == 0 || cells_.size() == columns_, "the row should have {} cells", columns_);
+  unread_.remove_prefix(starts_[cells] - starts_[0]);
+  if (columns_ == 0) columns_ = cells;
+  expect(cells == columns_, "the row should have {} cells", columns_);
   return true;
 }
 
 template <class Number>
-Number TableReader::number(size_t column, auto... options) const {
-  const std::string_view cell = cells_[column];
+Number TableReader::number(std::string_view cell, auto... options) const {
   Number value{};
   const auto [end, error] = std::from_chars(cell.begin(), cell.end(), value, options...);
   expect(error == std::errc() && end == cell.end(), "'{}' should be a number", cell);
   return value;
 }
 
-// std::from_chars looks out for overflow at each digit.
-int64_t TableReader::integer(size_t column) const {
-  const std::string_view cell = cells_[column];
-  uint64_t value = 0;
-  bool is_plain = cell.size() - 1 < std::numeric_limits<int64_t>::digits10;
-  for (const char letter : cell) {
-    const auto digit = static_cast<uint8_t>(letter - '0');
-    is_plain &= digit < 10;
-    value = value * 10 + digit;
-  }
-  return is_plain ? static_cast<int64_t>(value) : number<int64_t>(column);
-}
-
-uint64_t TableReader::hex(size_t column) const { return number<uint64_t>(column, 16); }
-double TableReader::real(size_t column) const { return number<double>(column); }
+int64_t TableReader::any_integer(std::string_view cell) const { return number<int64_t>(cell); }
+uint64_t TableReader::hex(size_t column) const { return number<uint64_t>(text(column), 16); }
+double TableReader::real(size_t column) const { return number<double>(text(column)); }
 
 }  // namespace slowlight

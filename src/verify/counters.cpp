@@ -4,6 +4,7 @@
 #include <map>
 #include <sstream>
 
+#include "base/side_by_side.hpp"
 #include "verify/checks.hpp"
 #include "verify/claims.hpp"
 
@@ -78,17 +79,27 @@ std::map<std::string, uint64_t> counted_by_programs(const Record& record, uint64
 }
 
 void check_program_counters(const Record& record, std::vector<NodeEvidence>& nodes) {
-  std::map<std::string, uint64_t> totals, own;
-  uint64_t host = UINT64_MAX;
-  for (TableReader row(record.folder / "program_counters.csv", "host,name,value"); row.next();) {
-    const uint64_t last = std::exchange(host, row.integer(0)), value = row.integer(2);
+  const auto table = [&] { return TableReader(record.folder / "program_counters.csv", "host,name,value"); };
+  std::vector<uint64_t> listed;
+  for (TableReader row = table(); row.next();) {
+    const uint64_t host = row.integer(0);
     row.expect(host < record.hosts.size(), "there is no such host");
-    if (host != last) own = counted_by_programs(record, host);
+    if (listed.empty() || listed.back() != host) listed.push_back(host);
+  }
+  std::vector<std::map<std::string, uint64_t>> counted(listed.size());
+  side_by_side(listed.size(),
+               [&](size_t place) { counted[place] = counted_by_programs(record, listed[place]); });
+  std::map<std::string, uint64_t> totals;
+  size_t place = 0;
+  for (TableReader row = table(); row.next();) {
+    const uint64_t host = row.integer(0), value = row.integer(2);
+    if (host != listed.at(place)) ++place;
+    auto& own = counted.at(place);
     const std::string name(row.text(1));
     row.expect(own[name] == value, "the host's own file gives {}", own[name]);
     totals[name] += value;
-    if (name == "retransmissions") nodes[host].least[kRetransmissions] = row.integer(2);
-    if (name == "out_of_order") nodes[host].least[kOutOfOrder] = row.integer(2);
+    if (name == "retransmissions") nodes.at(host).least[kRetransmissions] = row.integer(2);
+    if (name == "out_of_order") nodes.at(host).least[kOutOfOrder] = row.integer(2);
   }
   expect_claim(record.summary.json, "/counters/programs", totals);
 }

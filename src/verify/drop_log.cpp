@@ -1,33 +1,36 @@
 #include "verify/drop_log.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 namespace slowlight::verify {
 
 DropLog::DropLog(const Record& record)
     : record_(record),
+      places_(record.node_names),
       table_(record.folder / "drops.csv.zst",
              fmt::format("time_ns,place,reason,src,seq,dst,bytes,tos,time_ps{}\n",
                          record.host_nics > 1 ? ",src_nic,dst_nic" : ""),
-             std::bind_front(&DropLog::parse, this)) {
+             [this](const TableReader& row, Drop& drop) { parse(row, drop); }) {
   totals_.by_node.resize(record.nodes.size());
   totals_.by_reason.resize(record.nodes.size() * record.host_nics);
   XXH3_128bits_reset(totals_.hash.get());
 }
 
-DropLog::Drop DropLog::parse(const TableReader& row) const {
-  const auto place = record_.nodes.find(std::string(row.text(1)));
-  row.expect(place != record_.nodes.end(), "there is no node {}", row.text(1));
+[[gnu::flatten]] void DropLog::parse(const TableReader& row, Drop& drop) const {
+  const uint32_t place = places_.find(row.text(1));
+  row.expect(place != NodeIndex::kNone, "there is no node {}", row.text(1));
   const std::optional<uint64_t> packet = record_.packet_id(row.integer(3), row.integer(4));
   row.expect(packet.has_value(), "this packet was never sent");
-  const size_t reason = std::ranges::find(kReasons, row.text(2)) - kReasons.begin();
+  const size_t reason =  // The usual one is compared without a call.
+      row.text(2) == kReasons[0] ? 0 : std::ranges::find(kReasons, row.text(2)) - kReasons.begin();
   row.expect(reason < kReasons.size(), "there is no reason {}", row.text(2));
-  const uint64_t nic = record_.host_nics > 1 && record_.is_host(place->second) ? row.integer(10) : 0;
+  const uint64_t nic = record_.host_nics > 1 && record_.is_host(place) ? row.integer(10) : 0;
   row.expect(nic < record_.host_nics, "there is no such NIC");
   const int64_t time_ps = row.integer(8);
   row.expect(time_ps / 1000 == row.integer(0), "its two times differ");
   row.expect(time_ps / 1000 <= record_.summary.virtual_ns, "the drop lies after the run's end");
-  return {time_ps, *packet, place->second, static_cast<uint8_t>(nic), static_cast<uint8_t>(reason)};
+  drop = {time_ps, *packet, place, static_cast<uint8_t>(nic), static_cast<uint8_t>(reason)};
 }
 
 // False at the end.
@@ -37,25 +40,24 @@ bool DropLog::next_block() try {
   drops_ = table_.next();
   taken_ = 0;
   XXH3_128bits_update(totals_.hash.get(), table_.text().data(), table_.text().size());
+  const Drop* last = &last_;
   for (const Drop& drop : drops_) {
-    table_.expect(drop, std::pair(last_.time_ps, last_.packet) < std::pair(drop.time_ps, drop.packet),
-                  "the drop is out of order, or listed twice");
-    last_ = drop;
-    ++totals_.by_node[drop.node];
+    if (drop.place_in_order() <= last->place_in_order())
+      table_.expect(drop, false, "the drop is out of order, or listed twice");
+    last = &drop;
     ++totals_.by_reason[drop.node * record_.host_nics + drop.nic][drop.reason];
   }
+  last_ = *last;
   has_ended_ = drops_.empty();
+  for (size_t place = 0; has_ended_ && place < totals_.by_reason.size(); ++place)
+    totals_.by_node[place / record_.host_nics] +=
+        std::reduce(totals_.by_reason[place].begin(), totals_.by_reason[place].end());
   return !has_ended_;
 } catch (const BadRecord&) {
   error_ = std::current_exception();
   drops_ = {};
   taken_ = 0;
   throw;
-}
-
-const DropLog::Drop* DropLog::take_before(int64_t time_ps) {
-  if (taken_ == drops_.size() && !next_block()) return nullptr;
-  return drops_[taken_].time_ps < time_ps ? &drops_[taken_++] : nullptr;
 }
 
 void DropLog::expect(bool condition, std::string_view complaint) const {

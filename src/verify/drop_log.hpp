@@ -8,6 +8,7 @@
 #include <array>
 
 #include "verify/frame_table.hpp"
+#include "verify/node_index.hpp"
 #include "verify/record.hpp"
 
 namespace slowlight::verify {
@@ -26,10 +27,11 @@ class DropLog {
     uint8_t nic = 0;     // its index, at a host
     uint8_t reason = 0;  // its place in kReasons
 
+    __int128_t place_in_order() const { return __int128_t{time_ps} << 64 | packet; }
     bool is_by_fault() const { return reason >= 3 && reason <= 5; }
   };
   struct Totals {
-    std::vector<int64_t> by_node;
+    std::vector<int64_t> by_node;                                 // once all are read
     std::vector<std::array<int64_t, kReasons.size()>> by_reason;  // for each node, by `nic`
     std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hash{XXH3_createState(), XXH3_freeState};
   };
@@ -37,7 +39,10 @@ class DropLog {
   explicit DropLog(const Record& record);
 
   // The next drop, if it is before that time. It stays valid until the next call.
-  const Drop* take_before(int64_t time_ps);
+  const Drop* take_before(int64_t time_ps) {
+    if (taken_ == drops_.size() && !next_block()) return nullptr;
+    return drops_[taken_].time_ps < time_ps ? &drops_[taken_++] : nullptr;
+  }
 
   // Throws a BadRecord that names the row of the drop that was taken last.
   void expect(bool condition, std::string_view complaint) const;
@@ -46,10 +51,11 @@ class DropLog {
   const Totals& totals();
 
  private:
-  Drop parse(const TableReader& row) const;
+  void parse(const TableReader& row, Drop& drop) const;
   bool next_block();
 
   const Record& record_;
+  const NodeIndex places_;
   FrameTable<Drop> table_;
   std::span<const Drop> drops_;  // of the present block
   size_t taken_ = 0;

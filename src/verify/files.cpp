@@ -13,6 +13,8 @@
 namespace slowlight::verify {
 namespace {
 
+constexpr size_t kThreadsPerCore = 4, kFilesPerThread = 4;
+
 std::string unescaped(std::string_view text) {
   std::string name;
   for (size_t at = 0; at < text.size(); ++at) {
@@ -40,7 +42,7 @@ std::string check_files(const Record& record) {
     bytes += list.integer(1);
   }
   std::atomic<size_t> closed = 0;
-  side_by_side(lines.size(), [&](size_t index) {
+  const auto check_file = [&](size_t index) {
     TableReader row("files.csv", lines[index], columns, index + 1);
     row.next();
     const ShortPath place(record.folder / unescaped(row.text(0)));
@@ -51,7 +53,10 @@ std::string check_files(const Record& record) {
     row.expect(!error, "{} is missing", row.text(0));
     row.expect(size == row.integer(1), "{} has {} bytes, not {}", row.text(0), size, row.integer(1));
     row.expect(checksum_of_file(path) == row.hex(2), "{} has been changed", row.text(0));
-  });
+  };
+  // Most are small, and a disk serves several of those at once.
+  side_by_side(lines.size(), check_file,
+               std::min(kThreadsPerCore * busy_threads(), lines.size() / kFilesPerThread));
   const int64_t files = std::ssize(lines);
   if (files != record.summary.files)
     throw BadRecord("files.csv lists {} files, but the summary counts {}", files, record.summary.files);

@@ -14,7 +14,7 @@ constexpr const char* kName = "flows.csv";
 constexpr const char* kColumns = "flow,src,dst,bytes,class,start_ns,fct_ns,ideal_ns,slowdown";
 constexpr size_t kBlockBytes = 256 << 10;  // it stays in a core's cache
 
-FlowRow parse_row(const Record& record, const TableReader& row, int64_t id, size_t columns) {
+[[gnu::flatten]] FlowRow parse_row(const Record& record, const TableReader& row, int64_t id, size_t columns) {
   row.expect(row.integer(0) == id, "flow {} should come next", id);
   FlowRow flow{id,
                static_cast<uint64_t>(row.integer(1)),

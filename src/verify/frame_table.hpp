@@ -2,8 +2,8 @@
 #pragma once
 
 #include <algorithm>
-#include <deque>
-#include <future>
+#include <condition_variable>
+#include <mutex>
 #include <span>
 
 #include "base/frame_reader.hpp"
@@ -16,79 +16,143 @@ namespace slowlight::verify {
 template <class Row>
 class FrameTable {
  public:
+  using Parse = std::function<void(const TableReader&, Row&)>;
+
   // Any thread may call `parse`, which checks a row by itself. The table starts with `header`.
-  FrameTable(const Path& path, std::string header, std::function<Row(const TableReader&)> parse)
+  FrameTable(const Path& path, std::string header, Parse parse)
       : name_(path.filename()), header_(std::move(header)), parse_(std::move(parse)), file_(path) {}
+
+  ~FrameTable() {
+    const std::lock_guard lock(mutex_);
+    has_ended_ = true;
+    has_room_.notify_all();
+  }
 
   // The next rows, which stay until the next call, as does their text. None at the end.
   std::span<const Row> next() {
-    if (columns_ == 0) read_header();
     do {
-      rows_before_ += block_.rows.size();
-      if (block_.is_malformed) throw_at_next_row();
-      for (std::optional<Bytes> frame; ahead_.size() < ahead_max_ && (frame = file_.next());) {
-        ahead_.push_back(
-            on_thread_or_later([this, frame = std::move(*frame)] { return parsed(file_.rows_of(frame)); }));
-      }
-      block_ = {};
-      if (ahead_.empty()) break;
-      block_ = ahead_.front().get();
-      ahead_.pop_front();
-    } while (block_.rows.empty());
-    return block_.rows;
+      if (block_->error) std::rethrow_exception(block_->error);
+      if (block_->is_last) return {};
+      if (block_->is_malformed) throw_at_next_row();
+      rows_before_ += block_->rows.size();
+      take_block();
+    } while (block_->rows.empty());
+    return block_->rows;
   }
-  ByteView text() const { return block_.text; }
+  ByteView text() const { return block_->text; }
 
   // Throws a BadRecord that names `row`, which is one of those.
   template <class... Args>
   void expect(const Row& row, bool condition, fmt::format_string<Args...> format, Args&&... args) const {
-    if (condition) return;
-    throw BadRecord("{}:{}: {}", name_, rows_before_ + (&row - block_.rows.data()) + 1,
+    if (condition) [[likely]]
+      return;
+    throw BadRecord("{}:{}: {}", name_, rows_before_ + (&row - block_->rows.data()) + 1,
                     fmt::format(format, std::forward<Args>(args)...));
   }
 
  private:
-  struct Block {
+  // One frame. Its memory is used again, since fresh pages would cost as much as the parsing.
+  struct alignas(64) Block {
     Bytes text;
     std::vector<Row> rows;  // up to the first that is malformed, whose number is not yet known
     bool is_malformed = false;
     size_t parsed_bytes = 0;
+    std::exception_ptr error;  // in place of rows
+    bool is_last = false;      // likewise
+    bool is_ready = false;
   };
 
-  void read_header() {
-    Bytes text = file_.rows_of(file_.next().value());
+  void take_block() {
+    std::unique_lock lock(mutex_);
+    block_->is_ready = false;
+    block_ = &blocks_[++taken_ % blocks_.size()];
+    has_room_.notify_one();
+    // A short table starts few.
+    if (taken_ > 2 && !has_ended_ && helpers_.size() < threads_)
+      helpers_.emplace_back().start([this] { help(); });
+    while (!block_->is_ready) {
+      if (begun_ < taken_) {
+        fill_block(lock);
+      } else {
+        is_filled_.wait(lock);
+      }
+    }
+  }
+
+  void help() {
+    for (std::unique_lock lock(mutex_); !has_ended_;) {
+      if (begun_ + 1 < taken_ + blocks_.size()) {
+        fill_block(lock);
+      } else {
+        has_room_.wait(lock);
+      }
+    }
+  }
+
+  // Only reading the file holds the lock.
+  void fill_block(std::unique_lock<std::mutex>& lock) {
+    Block& block = blocks_[++begun_ % blocks_.size()];
+    try {
+      const std::optional<Bytes> frame = file_.next();
+      block.is_last = !frame;
+      lock.unlock();
+      block.text = frame ? file_.rows_of(*frame, std::move(block.text)) : "";
+      if (columns_ == 0) take_header(block.text);
+      parse(block);
+    } catch (const std::exception&) {
+      block.error = std::current_exception();
+      block.rows.clear();
+    }
+    if (!lock) lock.lock();
+    has_ended_ |= block.is_last;
+    block.is_ready = true;
+    if (&block == block_) is_filled_.notify_one();
+  }
+
+  // No helper has started yet.
+  void take_header(Bytes& text) {
     const size_t end = text.find('\n');
     if (!text.starts_with(header_) || end == text.npos) throw BadRecord("{}:1: the header is wrong", name_);
     columns_ = std::count(text.begin(), text.begin() + end, ',') + 1;
-    ahead_.push_back(std::async(std::launch::deferred, &FrameTable::parsed, this, text.substr(end + 1)));
+    text.erase(0, end + 1);
   }
 
-  Block parsed(Bytes text) const {
-    Block block{std::move(text)};
+  void parse(Block& block) const {
+    size_t count = 0, bytes = 0;
     try {
-      for (TableReader row(name_, block.text, columns_, 0); row.next();
-           block.parsed_bytes += row.line().size() + 1)
-        block.rows.push_back(parse_(row));
+      for (TableReader row(name_, block.text, columns_, 0); row.next(); ++count) {
+        if (count == block.rows.size()) block.rows.resize(count + count / 4 + 1);
+        parse_(row, block.rows[count]);
+        bytes += row.line().size() + 1;
+      }
     } catch (const BadRecord&) {
       block.is_malformed = true;
     }
-    return block;
+    block.rows.resize(count);
+    block.parsed_bytes = bytes;
   }
 
   void throw_at_next_row() const {
-    TableReader row(name_, text().substr(block_.parsed_bytes), columns_, rows_before_);
+    TableReader row(name_, text().substr(block_->parsed_bytes), columns_, rows_before_ + block_->rows.size());
     row.next();
-    parse_(row);
+    Row ignored;
+    parse_(row, ignored);
   }
 
   const std::string name_, header_;
-  const std::function<Row(const TableReader&)> parse_;
-  const size_t ahead_max_ = busy_threads() + 1;
-  FrameReader file_;
+  const Parse parse_;
+  const size_t threads_ = busy_threads();
   size_t columns_ = 0;
   uint64_t rows_before_ = 1;  // those of block_
-  Block block_;
-  std::deque<std::future<Block>> ahead_;  // last, so that its threads end first
+
+  std::mutex mutex_;  // guards what follows, but a block's content is its filler's and then the caller's
+  std::condition_variable has_room_, is_filled_;
+  FrameReader file_;
+  std::vector<Block> blocks_{2 * threads_ + 1};  // a ring
+  Block* block_ = blocks_.data();                // the caller's
+  size_t taken_ = 0, begun_ = 0;                 // frames
+  bool has_ended_ = false;
+  std::vector<Aside> helpers_;  // last, so that they end first
 };
 
 }  // namespace slowlight::verify

@@ -1,6 +1,5 @@
 #include <algorithm>
 #include <atomic>
-#include <thread>
 #include <unordered_map>
 
 #include "base/side_by_side.hpp"
@@ -11,16 +10,37 @@
 namespace slowlight::verify {
 namespace {
 
-// The manual's hash, for sampling and for links' checksums.
-uint64_t scramble(uint64_t word) {
-  word ^= word >> 30;
+// The manual's hash, for sampling and for links' checksums, in its three steps.
+uint64_t fold(uint64_t word) { return word ^ word >> 30; }
+uint64_t stir(uint64_t word) {
   word *= 0xbf58476d1ce4e5b9;
-  word ^= word >> 27;
-  word *= 0x94d049bb133111eb;
-  return word ^ word >> 31;
+  return (word ^ word >> 27) * 0x94d049bb133111eb;
 }
+uint64_t scramble(uint64_t word) { return stir(fold(word)) ^ stir(fold(word)) >> 31; }
 
-bool is_sampled(uint64_t packet) { return scramble(packet) < UINT64_MAX / 4096 + 1; }
+// The last step changes none of the top bits.
+bool is_sampled_fold(uint64_t folded) { return stir(folded) >> 52 == 0; }
+bool is_sampled(uint64_t packet) { return is_sampled_fold(fold(packet)); }
+
+// Among a host's packets of these numbers.
+int64_t count_sampled_of(uint64_t host, int64_t seq, int64_t end) {
+  constexpr int64_t kBlock = 256;
+  int64_t found = 0;
+  while (seq < end) {
+    const uint64_t packet = host << 32 | (seq & UINT32_MAX);
+    if (seq % kBlock != 0 || end - seq < kBlock) {
+      found += is_sampled(packet) ? 1 : 0;
+      ++seq;
+      continue;
+    }
+    // The first step turns a block into another, in some order. So the first product grows by a constant.
+    const uint64_t first = fold(packet) / kBlock * kBlock;
+#pragma GCC unroll 8
+    for (uint64_t index = 0; index < kBlock; ++index) found += is_sampled_fold(first + index) ? 1 : 0;
+    seq += kBlock;
+  }
+  return found;
+}
 
 void count(Count& total, uint64_t packet, int64_t arrival_ps) {
   ++total.packets;
@@ -48,12 +68,9 @@ int64_t count_sampled(const Record& record) {
   std::atomic<int64_t> total = 0;
   const auto count_share = [&](size_t index) {
     const auto [host, from, to] = shares[index];
-    int64_t found = 0;
-    for (int64_t seq = from; seq < to; ++seq) found += is_sampled(host << 32 | (seq & UINT32_MAX)) ? 1 : 0;
-    total += found;
+    total += count_sampled_of(host, from, to);
   };
-  side_by_side(shares.size(), count_share,
-               std::min<size_t>(packets / kShareMax, std::thread::hardware_concurrency()));
+  side_by_side(shares.size(), count_share, std::min<size_t>(packets / kShareMax, busy_threads()));
   return total;
 }
 
@@ -68,7 +85,7 @@ struct Event {
   int64_t destination = 0, ordinal = 0;           // if not, and the second only at a host
 };
 
-Event parse_event(const Record& record, const TableReader& row) {
+[[gnu::flatten]] void parse_event(const Record& record, const TableReader& row, Event& event) {
   const int64_t time_ps = row.integer(0);
   row.expect(time_ps / 1000 <= record.summary.virtual_ns, "the event lies after the run's end");
   const uint64_t link_id = row.integer(3);
@@ -78,7 +95,7 @@ Event parse_event(const Record& record, const TableReader& row) {
   const std::optional<uint64_t> packet = record.packet_id(row.integer(4), seq);
   row.expect(packet.has_value(), "this packet was never sent");
   const std::string_view kind = row.text(1);
-  Event event{time_ps, *packet, seq, static_cast<uint32_t>(link_id), kind == "send" || kind == "forward"};
+  event = {time_ps, *packet, seq, static_cast<uint32_t>(link_id), kind == "send" || kind == "forward"};
   const uint32_t node = event.leaves ? link.from : link.to;
   row.expect(row.text(2) == record.node_names[node], "the link does not touch this node");
   if (record.is_host(node)) {
@@ -94,7 +111,6 @@ Event parse_event(const Record& record, const TableReader& row) {
     event.destination = row.integer(6);
     if (record.is_host(node)) event.ordinal = row.integer(10);
   }
-  return event;
 }
 
 // Where a traced packet was last seen: on a link, or in the switch at its end.
@@ -233,7 +249,7 @@ class Journeys {
     live_.erase(entry);
   }
 
-  void take_drops_before(int64_t time_ps) {
+  [[gnu::flatten]] void take_drops_before(int64_t time_ps) {
     while (const DropLog::Drop* drop = drops_.take_before(time_ps)) {
       const uint64_t packet = drop->packet;
       if (drop->is_by_fault()) {

@@ -127,3 +127,20 @@ def test_a_later_models_folder_is_refused_and_not_judged_by_todays_rules(sampled
     copy = shutil.copytree(sampled.path, tmp_path / "copy")
     (copy / "summary.json").write_text(json.dumps(sampled.summary | {"model": sampled.summary["model"] + 1}))
     assert "made by a later Slowlight" in slowlight("verify", copy, status=2).stderr
+
+
+@pytest.mark.parametrize("change, complaint", [
+    (lambda row: row.replace(",queue_full,", ",queue_fool,"), "there is no reason"),
+    (lambda row: row.replace(",", ",x", 1), "there is no node"),
+    (lambda row: row + row, "the drop is out of order, or listed twice")])
+def test_a_wrong_drop_in_one_of_many_frames_is_named_by_its_line(sampled, tmp_path, change, complaint):
+    copy = shutil.copytree(sampled.path, tmp_path / "copy")
+    with zstandard.open(copy / "drops.csv.zst", "rt") as table:
+        rows = table.readlines()
+    assert len(rows) > 500
+    for index in 1, 300, 304, len(rows) - 1:
+        changed = rows[:index] + [change(rows[index])] + rows[index + 1:]
+        frames = ["".join(changed[at:at + 5]).encode() for at in range(0, len(rows), 5)]
+        (copy / "drops.csv.zst").write_bytes(b"".join(map(zstandard.compress, frames)))
+        line = index + changed[index].count("\n")
+        assert f"drops.csv.zst:{line}: {complaint}" in slowlight("verify", copy, status=1).stdout
