@@ -305,7 +305,7 @@ void ToySession::send(PartitionId peer, Frame frame) {
   auto& link = links_[peer];
   if (!link) link = std::make_shared<Pipe>(world_, nullptr, 4ms);
   link->push([this, &network = network_, is_open = is_open_, life = life_,
-              key = std::pair(incarnation_, peer), address = briefing_.addresses[peer],
+              key = std::pair(incarnation_, peer), address = briefing_.addresses[peer], from = self_,
               frame = std::move(frame), sent = world_.now()]() mutable {
     World& world = network.world;
     for (const auto& [id, other] : network.sessions) {
@@ -314,7 +314,7 @@ void ToySession::send(PartitionId peer, Frame frame) {
       if (!is_meant || !*other->is_open_ || world.is_cut(life->machine, other->life_->machine)) continue;
       if (other->life_->paused_until > world.now())
         return sent = world.now(), false;  // its kernel still answers
-      other->receive(frame);
+      other->receive(from, frame);
       return true;
     }
     if (*is_open && life->paused_until <= world.now() && world.now() - sent > network.failure_timeout) {
@@ -325,11 +325,11 @@ void ToySession::send(PartitionId peer, Frame frame) {
   });
 }
 
-void ToySession::receive(const Frame& frame) {
+void ToySession::receive(PartitionId from, const Frame& frame) {
   ++frames_;
   if (const auto* token = std::get_if<ToyToken>(&frame)) return inbound_.push_back(*token);
   if (const auto* element = std::get_if<Luggage>(&frame)) return void(luggage_.insert(*element));
-  reduction_.receive(std::get<window::Notice>(frame));
+  reduction_.receive(from, std::get<window::Notice>(frame));
   go_on();
 }
 

@@ -121,7 +121,7 @@ class ToySession final : public Session {
   void spoil_if_due(Segment& segment);
   void send(PartitionId peer, Frame frame);
   ToySession* find(PartitionId peer) const;
-  void receive(const Frame& frame);
+  void receive(PartitionId from, const Frame& frame);
   void check_skew() const;
 
   ToyNetwork& network_;
