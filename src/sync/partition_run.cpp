@@ -23,6 +23,7 @@ PartitionRun::PartitionRun(const Experiment& experiment, transport::Carrier& car
       lanes_(threads),
       switchboard_(carrier, placement.partitions),
       everybody_(switchboard_.everybody(), self, placement.partitions) {
+  depend_on_team();
   join_team(/*is_new=*/true);
 }
 
@@ -31,7 +32,6 @@ void PartitionRun::begin(std::unique_ptr<supervisor::HostPool> pool, const Saved
   hosts_ = std::move(pool);
   if (pin_threads) carrier_.allow_spinning();
   engine_options_ = {.threads = threads, .pin = pin_threads};
-  idle_since_ = transport::WallClock::now();
   if (!plan_.sits_out()) start_engine(saved, reached_);
 }
 
@@ -115,9 +115,10 @@ EpochResult PartitionRun::play(const EpochOrder& order, PageStore* pages, bool m
 }
 
 EpochResult PartitionRun::run_epoch(const EpochOrder& order, PageStore* pages, const Shift* shift) {
-  if (shift) seek_team(shift->placement);
+  if (shift) meet(shift->placement);
   EpochResult result = plan_.sits_out() ? EpochResult{} : play(order, pages, shift != nullptr);
   end_epoch(result, shift);
+  if (shift) depend_on_team();
   return result;
 }
 

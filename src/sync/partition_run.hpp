@@ -5,8 +5,8 @@
 // Every call may throw what the carrier does, or Error if this machine fails. After that it can only be
 // destroyed. No call has a time limit: a paused peer is waited for, until the carrier gives up.
 //
-// A partition that owns nothing sits out. It has no engine and is in no round, and a member of the team tells
-// it how each epoch ended.
+// A partition that owns nothing sits out. It has no engine and is in no round, and nobody depends on it. It
+// is only told how each epoch ended, until a shift calls it into the team.
 #pragma once
 
 #include "engine/saved_bodies.hpp"
@@ -62,13 +62,17 @@ class PartitionRun {
     bool is_far = false;  // the letters cross a network, which takes longer than packing them tightly
   };
 
-  // All partitions at once. `pages` is given if the order asks for a checkpoint. The `shift` follows the
-  // epoch, unless the run ends or some host cannot be saved. Its time is then in the costs.
+  // All the team at once, with any newcomers of the shift. `pages` is given if the order asks for a
+  // checkpoint. The `shift` follows the epoch, unless the run ends or some host cannot be saved. Its time is
+  // then in the costs.
   EpochResult run_epoch(const EpochOrder& order, PageStore* pages = nullptr, const Shift* shift = nullptr);
 
   // All partitions at once, after an epoch whose order was `last`. If that allows it, the team begins the
   // next, and returns once all have the order for that, or have gone as far as they may.
   void run_on(const EpochOrder& last, const std::function<bool()>& has_order);
+
+  // While it sits out, after each epoch: where that ended, and any shift that followed without this one.
+  void follow(VirtualTime end, const placement::Placement* shifted);
 
   // Before it begins. The run then ends there at the latest, and programs get no SIGTERM.
   void cut_at(VirtualTime time) { cut_ = time; }
@@ -100,13 +104,14 @@ class PartitionRun {
   struct Luggage;
   struct Outcome;
   void join_team(bool is_new);
-  void seek_team(const placement::Placement& next);
+  void meet(const placement::Placement& next);
   void send_letter(PartitionId to, ByteView letter);
   Bytes await_letter(PartitionId from);
   void send_luggage(PartitionId heir, Luggage luggage);
   void await_luggage(PartitionId giver, Luggage& own);
-  std::vector<PartitionId> listeners() const;
-  Outcome sit_out(EpochResult& result);
+  std::vector<PartitionId> listeners(const placement::Placement& next) const;
+  Outcome await_call(EpochResult& result);
+  void depend_on_team() { carrier_.depend_on(plan_.sits_out() ? std::vector<PartitionId>() : plan_.team); }
   std::optional<std::map<PartitionId, Luggage>> pack(const Shift& shift);
   void end_epoch(EpochResult& result, const Shift* shift);
   void shift_to(const Shift& shift, Luggage luggage, const Outcome& outcome);
@@ -133,7 +138,7 @@ class PartitionRun {
   std::optional<Begun> begun_;  // the epoch that awaits its order
   UnchangedHosts unchanged_hosts_;
   std::optional<const Traffic*> has_left_;       // the team in the last epoch, and still has its hosts
-  transport::WallClock::time_point idle_since_;  // while it sits out: when its last epoch ended
+  transport::WallClock::time_point idle_since_;  // while it sits out: when it was last called
   VirtualTime cut_ = kNever;
 };
 

@@ -22,7 +22,7 @@ struct PartitionRun::Luggage {
   std::map<BundleId, Bytes> bundles;
 };
 
-// Of an epoch, for those that sit out.
+// Of an epoch, for the newcomers of its shift.
 struct PartitionRun::Outcome {
   VirtualTime end;
   Ending ending = Ending::kNone;
@@ -40,17 +40,18 @@ void PartitionRun::join_team(bool is_new) {
     if (plan_.sits_out()) return void(times_.next_ns = to_ns(kNever));
     links_.emplace(team, plan_.self, plan_.placement.partitions);
     switchboard_.catch_up();
-    for (const PartitionId listener : listeners()) carrier_.seek(listener);
   }
   if (!plan_.sits_out()) driver_.emplace(plan_, *links_, lanes_, reached_);
 }
 
 // A newcomer finds its peers while the last epoch without it runs.
-void PartitionRun::seek_team(const placement::Placement& next) {
+void PartitionRun::meet(const placement::Placement& next) {
   const std::vector<PartitionId> team = next.team();
-  if (!plan_.sits_out() || team.size() > window::kFullMeshUpTo ||
-      !std::ranges::binary_search(team, plan_.partition))
-    return;
+  std::vector<PartitionId> both;
+  std::ranges::set_union(team, plan_.team, back_inserter(both));
+  carrier_.depend_on(std::move(both));
+  for (const PartitionId listener : listeners(next)) carrier_.seek(listener);
+  if (!plan_.sits_out() || team.size() > window::kFullMeshUpTo) return;
   for (const PartitionId peer : team) {
     if (peer < plan_.partition || std::ranges::binary_search(plan_.team, peer)) carrier_.seek(peer);
   }
@@ -83,29 +84,35 @@ void PartitionRun::await_luggage(PartitionId giver, Luggage& own) {
   for (const BundleId id : ids) own.bundles[id] = await_letter(giver);
 }
 
-// Those outside the team that this member tells of each epoch.
-std::vector<PartitionId> PartitionRun::listeners() const {
-  std::vector<PartitionId> ids;
-  for (PartitionId id = plan_.self; id < everybody_.mesh.partitions(); id += plan_.team.size()) {
-    if (!std::ranges::binary_search(plan_.team, id)) ids.push_back(id);
-  }
+// The newcomers that this member tells how the epoch ended.
+std::vector<PartitionId> PartitionRun::listeners(const placement::Placement& next) const {
+  std::vector<PartitionId> ids = next.team();
+  std::erase_if(ids, [this](PartitionId id) {
+    return id % plan_.team.size() != plan_.self || std::ranges::binary_search(plan_.team, id);
+  });
   return ids;
 }
 
-PartitionRun::Outcome PartitionRun::sit_out(EpochResult& result) {
+void PartitionRun::follow(VirtualTime end, const placement::Placement* shifted) {
+  CHECK(plan_.sits_out());
   // Only now, since the team would have waited for it.
   if (const auto traffic = std::exchange(has_left_, std::nullopt)) {
     PageReader none([](BundleId) { return Bytes(); });
     hosts_->change_hosts({}, {}, none, *traffic);
   }
+  times_.clock_ns = to_ns(reached_ = end);
+  if (shifted) shift_to({*shifted}, {}, {});
+}
+
+PartitionRun::Outcome PartitionRun::await_call(EpochResult& result) {
+  const auto called = transport::WallClock::now();
   auto outcome = decode<Outcome>(await_letter(plan_.team[plan_.partition % plan_.team.size()]));
   result.segment.start = reached_;
   result.segment.end = outcome.end;
   result.ending = outcome.ending;
   if (outcome.ending != Ending::kGuestFailed) times_.clock_ns = to_ns(outcome.end);
-  hosts_->close_epoch(result.segment);
-  const auto now = transport::WallClock::now();
-  result.costs.wall_s = to_seconds(now - std::exchange(idle_since_, now));
+  idle_since_ = transport::WallClock::now();
+  result.costs.wall_s = to_seconds(idle_since_ - called);
   return outcome;
 }
 
@@ -139,13 +146,14 @@ void PartitionRun::end_epoch(EpochResult& result, const Shift* shift) {
   std::optional<std::map<PartitionId, Luggage>> packed;
   Outcome outcome;
   if (plan_.sits_out()) {
-    outcome = sit_out(result);
+    outcome = await_call(result);
     packed.emplace();
   } else {
     if (shift && result.ending == Ending::kNone) packed = pack(*shift);
     outcome = {result.segment.end, result.ending, packed.has_value(), result.costs.shape,
                result.costs.parks_bodies};
-    for (const PartitionId listener : listeners()) send_letter(listener, encode(outcome));
+    for (const PartitionId listener : shift ? listeners(shift->placement) : std::vector<PartitionId>())
+      send_letter(listener, encode(outcome));
   }
   reached_ = outcome.end;
   const auto start = plan_.sits_out() ? idle_since_ : costs_->epoch_start();

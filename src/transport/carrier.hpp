@@ -53,6 +53,10 @@ class Carrier {
   virtual bool has_found(PartitionId /*peer*/) { return true; }
   virtual void seek(PartitionId /*peer*/) {}
 
+  // From now on only the loss of these peers, which ascend, is an error. That of another becomes one once it
+  // is named here. At first all count.
+  virtual void depend_on(std::vector<PartitionId> /*peers*/) {}
+
   // Never waits. The frame has some content.
   virtual void send(PartitionId to, Frame frame) = 0;
 

@@ -20,7 +20,7 @@
 namespace slowlight::transport {
 
 // Covers this handshake and every message sent over a Channel.
-inline constexpr uint32_t kWireVersion = 8;
+inline constexpr uint32_t kWireVersion = 9;
 
 // The other end is a stranger, has another version, build or token, or sent damaged bytes. Close the
 // connection, after sending what take_output() still holds: that tells the other end why.

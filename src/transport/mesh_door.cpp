@@ -2,6 +2,8 @@
 
 #include <sys/eventfd.h>
 
+#include <algorithm>
+
 namespace slowlight::transport {
 
 MeshDoor::MeshDoor(std::function<void(PartitionId)> dial, std::shared_ptr<DatagramSocket> datagrams)
@@ -13,6 +15,27 @@ void MeshDoor::admit(PeerLink link) {
   const std::lock_guard lock(mutex_);
   links_.push_back(std::move(link));
   eventfd_write(bell_.get(), 1);
+}
+
+bool MeshDoor::depends_on(PartitionId peer) const {
+  const std::lock_guard lock(mutex_);
+  return !needed_ || std::ranges::binary_search(*needed_, peer);
+}
+
+void MeshDoor::depend_on(std::vector<PartitionId> peers) {
+  const std::lock_guard lock(mutex_);
+  needed_ = std::move(peers);
+  for (const auto& [peer, lost] : lost_) {
+    if (std::ranges::binary_search(*needed_, peer)) throw PeerLost(lost);
+  }
+}
+
+void MeshDoor::note_loss(const PeerLost& lost) {
+  {
+    const std::lock_guard lock(mutex_);
+    lost_.emplace(lost.peer, lost);
+  }
+  if (depends_on(lost.peer)) throw PeerLost(lost);
 }
 
 void MeshDoor::close() { shut(std::make_exception_ptr(Interrupted())); }

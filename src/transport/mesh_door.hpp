@@ -4,8 +4,10 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/fd.hpp"
@@ -41,7 +43,14 @@ class MeshDoor {
   bool is_waiting() const { return waiters_ > 0; }
   uint64_t waits() const { return waits_; }
 
+  // As in Carrier::depend_on().
+  bool depends_on(PartitionId peer) const;
+
   // ---- The partition's side.
+
+  // Each throws the loss of a peer that the partition depends on.
+  void depend_on(std::vector<PartitionId> peers);
+  void note_loss(const PeerLost& lost);
 
   class Waiting {
    public:
@@ -70,7 +79,9 @@ class MeshDoor {
   std::atomic<uint64_t> waits_ = 0;
   std::atomic<bool> closed_ = false;
   std::exception_ptr reason_;  // set once, before closed_
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  std::optional<std::vector<PartitionId>> needed_;  // or all
+  std::map<PartitionId, PeerLost> lost_;
   std::vector<PeerLink> links_;
 };
 

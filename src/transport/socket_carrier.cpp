@@ -170,7 +170,8 @@ void SocketCarrier::transmit(Peer& peer) {
   try {
     connection.link.stream->flush(&peer.spares);
   } catch (const StreamEnded& ended) {
-    throw PeerLost(connection.link.peer, ended.what());
+    prompt_frames_unsent_ -= std::exchange(connection.prompt_frames, 0);
+    return door_.note_loss({connection.link.peer, ended.what()});
   }
   if (std::ssize(peer.spares) > kSpareFramesMax) peer.spares.resize(kSpareFramesMax);
   const uint64_t taken = std::max(connection.taken, connection.link.stream->taken());
@@ -272,7 +273,7 @@ void SocketCarrier::receive(Connection& connection, bool to_the_end) try {
   }
   connection.link.channel.trade_input(warm);
 } catch (const StreamEnded& ended) {
-  throw PeerLost(connection.link.peer, ended.what());
+  door_.note_loss({connection.link.peer, ended.what()});
 }
 
 void SocketCarrier::read_frames(Connection& connection) try {

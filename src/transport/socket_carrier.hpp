@@ -21,6 +21,7 @@ class SocketCarrier final : public Carrier {
   void connect(std::span<const PartitionId> peers) override;
   bool has_found(PartitionId peer) override { return peers_[peer].is_found; }
   void seek(PartitionId peer) override;
+  void depend_on(std::vector<PartitionId> peers) override { door_.depend_on(std::move(peers)); }
   void send(PartitionId to, Frame frame) override;
   void miss(PartitionId peer) override { paths_.miss(peer); }
   Bytes spare(PartitionId to, size_t bytes) override;

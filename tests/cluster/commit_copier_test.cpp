@@ -49,7 +49,7 @@ class CommitCopierTest : public testing::Test, Executor {
       if (const auto* hold = std::get_if<message::Hold>(&message.body)) {
         for (const auto& copy : hold->segments) segments_.emplace_back(copy.id.epoch, copy.bytes);
         for (const auto& [manifest, model] : hold->manifests) manifests_.emplace_back(manifest.epoch, to);
-        copier.on_held();
+        copier.on_held(to);
       } else {
         const message::Holdings holdings{folder_.list_segments(disks_[to]),
                                          folder_.list_manifests(disks_[to])};

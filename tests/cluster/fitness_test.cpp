@@ -30,10 +30,10 @@ TEST_F(Fitness, a_worker_that_keeps_coming_and_going_does_not_prolong_the_roll_c
 TEST_F(Fitness, a_run_that_needs_all_its_machines_waits_for_the_one_that_restarts) {
   start({.workers = 16}, 16);
   fewest_ = 16;
-  lose(3);
+  lose(15);
   pass(60s);
   ASSERT_EQ(coordinator_->phase(), Phase::kGathering);
-  join(3);
+  join(15);
   pass(2s);
   EXPECT_EQ(at_work().size(), 16);
 }

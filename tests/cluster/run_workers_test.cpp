@@ -150,13 +150,16 @@ TEST(RunWorkers, a_spare_takes_the_free_partition_and_the_others_keep_theirs) {
 TEST(RunWorkers, a_second_copy_goes_to_another_machine_or_else_to_another_disk) {
   RunWorkers two_machines = workers_on("aabb");
   two_machines.assign(4);
-  EXPECT_THAT((std::array{two_machines.neighbour(0), two_machines.neighbour(1), two_machines.neighbour(3)}),
-              ElementsAre(2, 2, 0));
+  EXPECT_THAT(two_machines.keepers(), ElementsAre(0, 2));
+  two_machines.vacate(0);
+  EXPECT_THAT(two_machines.keepers(), ElementsAre(1, 2));
+  two_machines.remove(2);
+  EXPECT_THAT(two_machines.keepers(), ElementsAre(1, 3));
   RunWorkers one_machine = workers_on("aa");
   one_machine.assign(2);
-  EXPECT_EQ(one_machine.neighbour(1), 0);
+  EXPECT_THAT(one_machine.keepers(), ElementsAre(0, 1));
   one_machine.assign(1);
-  EXPECT_EQ(one_machine.neighbour(0), std::nullopt);
+  EXPECT_THAT(one_machine.keepers(), ElementsAre(0));
 }
 
 TEST(Checkpoints, cost_under_four_percent_whatever_one_costs) {

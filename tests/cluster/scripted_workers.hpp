@@ -97,6 +97,7 @@ class ScriptedWorkers : WorkerNetwork, Executor, NoServices {
     if (std::holds_alternative<RollCall>(body)) reply(Idle{held_[machine]});
     if (const auto* assign = std::get_if<Assign>(&body); assign && is_present) {
       if (const auto trouble = trouble_of(machine, assign->partition, nullptr)) return reply(*trouble);
+      reply(Fetched{});
       reply(Ready{});
     }
     if (const auto* keep = std::get_if<Keep>(&body)) reply(Kept{keep->manifest.epoch});
@@ -121,6 +122,7 @@ class ScriptedWorkers : WorkerNetwork, Executor, NoServices {
     if (const auto trouble = trouble_of(machine, part, run)) return reply(*trouble);
     const VirtualTime start = kTimeZero + run->epoch * 1ms;
     reply(Finished{.epoch = run->epoch, .end = start + 1ms, .costs = costs_of(part, *run)});
+    if (run->is_newcomer) return;
     reply(SegmentStored{run->epoch, pack_segment({.start = start, .end = start + 1ms})});
     if (!run->order.checkpoint) return;
     if (full_.contains(machine))

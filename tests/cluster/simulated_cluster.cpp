@@ -64,6 +64,12 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
     cluster_.may_fill_output_ = cluster_.fills_output && coordinator_->has_run();
     cluster_.machines_[kHead].room->let_writes_wait(cluster_.may_fill_output_);
     check_shown_recoveries();
+    const RunWorkers& workers = coordinator_->workers();
+    cluster_.idle_.clear();
+    for (const PartitionId id : workers.occupied()) {
+      if (!coordinator_->assignment().plays(id))
+        cluster_.idle_.push_back(std::stoul(workers.assigned_machines()[id].address));
+    }
     if (!std::exchange(had_all_answers_, resumer_->all_answered()) && had_all_answers_) {
       std::vector<MachineId> joined;
       for (const MachineInfo& machine : pool_.machines()) {  // but not one that has since died, or come back
@@ -197,6 +203,8 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
     cluster_.report_.reliefs += text.ends_with("takes its place");
     cluster_.report_.resizes += text.starts_with("going on with");
     cluster_.report_.passed_over += text.ends_with("so the run goes on without it");
+    cluster_.report_.slow_restores += text.find("has not fetched its part") != text.npos;
+    cluster_.report_.vacancies += text.ends_with("goes on from where it is");
     cluster_.report_.retreats += text.find("may have been too large") != text.npos;
     cluster_.report_.comparisons += text.find("the two agree") != text.npos;
     cluster_.report_.failed_audits += text.starts_with("the audit failed");

@@ -39,6 +39,8 @@ struct SimulationReport {
   uint32_t shifts = 0;
   uint32_t returns = 0;         // to the team, by a shift
   uint32_t reliefs = 0;         // of a slow worker by a spare
+  uint32_t slow_restores = 0;   // that were given up
+  uint32_t vacancies = 0;       // losses that needed no restore
   uint32_t retreats = 0;        // from shares that may have been too large
   uint32_t waits_for_room = 0;  // of workers, that the coordinator has allowed
   uint32_t imports = 0;
@@ -67,6 +69,7 @@ class SimulatedCluster {
   bool spaces_checkpoints = false;  // as without --checkpoint-every
   bool has_laggards = false;        // workers that seem slow
   bool picks_teams = false;         // among machines that are robbed by turns
+  bool strikes_idle = false;        // most faults hit a worker that sits out
   bool gives_notice = false;        // to workers, also in gentle schedules
   bool fills_output = false;        // likewise, at any write once the run has begun
   bool shares_output_disk = false;  // with all the workers' state folders
@@ -148,6 +151,7 @@ class SimulatedCluster {
   std::map<MachineId, decltype(World::cuts)::iterator> stale_cuts_;
   std::set<uint32_t> nonces_;       // of all coordinators
   std::set<uint32_t> lost_nonces_;  // of those whose history was lost or displaced afterwards
+  std::vector<MachineId> idle_;     // that last sat out
   bool may_fill_output_ = false;    // the present coordinator has begun
   bool awaits_rebuild_ = false;
   bool copies_are_damaged_ = false;  // and have not been made again

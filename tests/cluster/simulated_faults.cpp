@@ -14,7 +14,9 @@ void SimulatedCluster::schedule_fault() {
 }
 
 void SimulatedCluster::inject_fault() {
-  const MachineId id = world_.random.below(machines_.size());
+  const bool is_aimed = strikes_idle && !idle_.empty() && !world_.one_in(4);
+  const MachineId id =
+      is_aimed ? idle_[world_.random.below(idle_.size())] : world_.random.below(machines_.size());
   Machine& machine = machines_[id];
   if (!machine.life || machine.life->is_over) return;
   ++report_.faults;

@@ -77,7 +77,8 @@ size_t SimulatedCluster::epochs_held(const std::vector<Manifest>& shown, std::sp
   const auto is_whole = [&](const auto& entry) {
     const Manifest& manifest = entry.second;
     for (PartitionId part = 0; part < manifest.segments.size(); ++part) {
-      if (!segments[folder.segment(manifest.epoch, manifest.incarnation, part)].contains(
+      if (manifest.segments[part].bytes > 0 &&
+          !segments[folder.segment(manifest.epoch, manifest.incarnation, part)].contains(
               manifest.segments[part].checksum))
         return false;
     }

@@ -20,7 +20,10 @@ class SimulatedCluster::WorkerLife final : Membership {
                                 .boot_id = std::to_string(id),
                                 .disk = disk}},
                 cluster.machines_[id].disk, executor_, static_cast<Worker::Machine&>(*this)) {
-    executor_.advance = std::bind_front(&SimulatedRoom::advance, &*cluster.machines_[id].room);
+    executor_.advance = [this, &room = *cluster.machines_[id].room](size_t queue, const auto& work) {
+      const bool is_fetching = queue == static_cast<size_t>(JobQueue::kBulk) && world_.now() < fetches_until_;
+      return !is_fetching && room.advance(queue, work);
+    };
     world_.every(kTick, life_, [this] {
       worker_->tick(kTick);
       keep_up(kTick, disk_stalled() > 0s ? "its disk hangs" : "");
@@ -53,7 +56,10 @@ class SimulatedCluster::WorkerLife final : Membership {
   void dial() override {
     const auto wire = std::make_shared<Wire>();
     wire->worker = {life_, std::make_shared<Pipe>(world_, life_, 4ms),
-                    [this](Message message) { worker_->on_message(std::move(message)); },
+                    [this](Message message) {
+                      if (std::holds_alternative<message::RollCall>(message.body)) fetches_until_ = {};
+                      worker_->on_message(std::move(message));
+                    },
                     [this] { on_closed("closed", true, false); }};
     if (!cluster_.accept(wire)) return on_closed("no answer", false, false);
     wire_ = wire;
@@ -71,6 +77,7 @@ class SimulatedCluster::WorkerLife final : Membership {
   }
   std::unique_ptr<Session> open_session(const Briefing& briefing, Incarnation incarnation,
                                         PartitionId partition) override {
+    if (cluster_.has_laggards && world_.one_in(8)) fetches_until_ = world_.now() + world_.up_to(4 * kTimeout);
     return std::make_unique<ToySession>(cluster_.toys_, life_, *worker_, briefing, incarnation, partition);
   }
   void probe(const std::string& address, std::function<void()> reached) override {
@@ -100,6 +107,7 @@ class SimulatedCluster::WorkerLife final : Membership {
   World& world_;
   LifePtr life_;
   SimulatedExecutor executor_;
+  WallDuration fetches_until_{};  // over a slow link
   std::shared_ptr<Wire> wire_;
   std::optional<Worker> worker_;
 };

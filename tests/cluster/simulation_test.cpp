@@ -155,7 +155,7 @@ TEST(Simulation, so_does_a_run_whose_workers_are_given_notice_while_its_folder_i
 
 TEST(Simulation, so_does_a_run_whose_slow_workers_give_way_to_spares) {
   const auto [first, count] = seeds(150);
-  uint32_t reliefs = 0, shifts = 0;
+  uint32_t reliefs = 0, shifts = 0, slow_restores = 0;
   for (uint64_t seed = first; seed < first + count; ++seed) {
     SimulatedCluster cluster(seed, PlantedBug::kNone);
     cluster.has_laggards = true;
@@ -165,9 +165,11 @@ TEST(Simulation, so_does_a_run_whose_slow_workers_give_way_to_spares) {
     EXPECT_EQ(report.violation, "") << "replay it with SLOWLIGHT_SEEDS=" << seed << ":1";
     reliefs += report.reliefs;
     shifts += report.shifts;
+    slow_restores += report.slow_restores;
   }
-  fmt::print("{} workers gave way, and there were {} shifts\n", reliefs, shifts);
-  EXPECT_TRUE(count < 150 || (reliefs > count / 4 && shifts > count / 4));
+  fmt::print("{} workers gave way, {} in a restore, and there were {} shifts\n", reliefs, slow_restores,
+             shifts);
+  EXPECT_TRUE(count < 150 || (reliefs > count / 4 && shifts > count / 4 && slow_restores > 0));
 }
 
 TEST(Simulation, so_does_a_run_whose_workers_sit_out_and_come_back) {
@@ -185,6 +187,25 @@ TEST(Simulation, so_does_a_run_whose_workers_sit_out_and_come_back) {
   }
   fmt::print("{} times a worker came back into the team\n", returns);
   EXPECT_TRUE(count < 150 || returns > count / 4);
+}
+
+TEST(Simulation, so_does_a_run_that_loses_workers_while_they_sit_out) {
+  const auto [first, count] = seeds(300);
+  uint32_t vacancies = 0;
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    SimulatedCluster cluster(seed, PlantedBug::kNone);
+    cluster.strikes_idle = true;
+    cluster.picks_teams = seed % 2 == 0;
+    cluster.gives_notice = seed % 3 == 0;
+    cluster.loses_sites = seed % 5 == 0;
+    cluster.chooses_workers = seed % 7 == 0;
+    const SimulationReport report = cluster.run();
+    if (count == 1) fmt::print("{}", report.log);
+    EXPECT_EQ(report.violation, "") << "replay it with SLOWLIGHT_SEEDS=" << seed << ":1";
+    vacancies += report.vacancies;
+  }
+  fmt::print("{} were lost with no restore\n", vacancies);
+  EXPECT_TRUE(count < 300 || vacancies > count / 20);
 }
 
 TEST(Simulation, so_does_a_run_whose_output_disk_fills) {

@@ -45,13 +45,11 @@ ToySession::ToySession(ToyNetwork& network, const LifePtr& life, Worker& worker,
       briefing_(std::move(briefing)),
       incarnation_(incarnation),
       self_(self),
-      schedule_(window::make_schedule({static_cast<window::Shape::Kind>(incarnation.nonce % 4), 2}, self,
-                                      briefing_.placement.partitions)),
-      reduction_(self, briefing_.placement.partitions),
       clock_(briefing_.start),
       epoch_start_(briefing_.start) {
   require(network_.sessions.emplace(std::pair(incarnation, self), this).second,
           "a partition was given out twice");
+  form_team();
 }
 
 // Its connections end, as they do when a process is killed.
@@ -61,10 +59,13 @@ ToySession::~ToySession() {
   for (const auto& [peer, link] : links_) {
     ToySession* const other = find(peer);
     if (!other || world_.is_cut(life_->machine, other->life_->machine) || world_.one_in(2)) continue;
-    other->later(world_.lag(5ms), [other, lost = self_] {
-      other->worker_.on_error(std::make_exception_ptr(transport::PeerLost(lost, "closed")));
-    });
+    other->later(world_.lag(5ms), [other, lost = self_] { other->on_lost(lost); });
   }
+}
+
+void ToySession::on_lost(PartitionId peer) {
+  lost_.insert(peer);
+  if (depends_on(peer)) worker_.on_error(std::make_exception_ptr(transport::PeerLost(peer, "closed")));
 }
 
 void ToySession::later(WallDuration delay, std::function<void()> action) {
@@ -80,7 +81,8 @@ void ToySession::close(std::function<void()> closed) {
 
 std::pair<Activity, uint64_t> ToySession::activity() const {
   if (!done_) return {has_started_ ? Activity::kResting : Activity::kWorking, frames_};
-  return {reduction_.unfinished() > 0 ? Activity::kWaiting : Activity::kWorking, frames_};
+  return {!reduction_ || call_ || reduction_->unfinished() > 0 ? Activity::kWaiting : Activity::kWorking,
+          frames_};
 }
 
 void ToySession::start(std::shared_ptr<FetchedCheckpoint> checkpoint, Done done) {
@@ -107,7 +109,7 @@ void ToySession::start(std::shared_ptr<FetchedCheckpoint> checkpoint, Done done)
 
 // It is ready once it has tried each file. Nobody has the last.
 void ToySession::want_file(uint64_t number) {
-  if (number == kFiles) return post({.next = tokens_.empty() ? kNever : tokens_.begin()->time});
+  if (number == kFiles) return plays() ? post_next() : finish();
   network_.tell(life_->machine, {incarnation_, message::WantFile{number, {.low = number}}});
 }
 
@@ -136,13 +138,16 @@ std::unique_ptr<ReadableDisk> ToySession::reach_coordinator() {
 
 void ToySession::run_epoch(const EpochOrder& order, PageStore* pages, std::shared_ptr<EpochResult> result,
                            Done done) {
-  require(!done_ && synchronizer_, "an epoch was ordered out of turn");
+  require(!done_ && has_started_, "an epoch was ordered out of turn");
+  require(plays() || depends_on(self_), "one that sits out was given an epoch");
   done_ = std::move(done);
   order_ = order;
   pages_ = pages;
   result_ = std::move(result);
   epoch_began_ = world_.now();
   later({}, [this] {
+    for (const PartitionId peer : std::set(lost_)) on_lost(peer);
+    if (!plays()) return take_over();
     synchronizer_->begin_epoch(order_.latest_end);
     next_window();
   });
@@ -173,7 +178,7 @@ void ToySession::run_window(VirtualTime cap) {
       tokens_.insert(next);
     } else {
       send(peer, next);
-      reduction_.sent_data(schedule_, peer);
+      reduction_->sent_data(schedule_, place_of(peer));
       earliest_sent = std::min(earliest_sent, next.time);
     }
   }
@@ -190,17 +195,20 @@ void ToySession::check_skew() const {
   }
 }
 
+void ToySession::post_next() { post({.next = tokens_.empty() ? kNever : tokens_.begin()->time}); }
+
 void ToySession::post(window::Share share) {
   share.flags |= window::Share::kProgramsAlive;
-  reduction_.post(schedule_, share);
+  reduction_->post(schedule_, share);
   go_on();
 }
 
 void ToySession::go_on() {
-  for (auto& message : reduction_.take_messages()) send(message.peer, std::move(message.notice));
-  const auto total = reduction_.unfinished() > 0 ? reduction_.finish() : std::nullopt;
+  for (auto& message : reduction_->take_messages())
+    send(team_[message.peer], TeamNotice{shifts_, place_of(self_), std::move(message.notice)});
+  const auto total = reduction_->unfinished() > 0 ? reduction_->finish() : std::nullopt;
   if (!total) return;
-  if (std::exchange(is_shifting_, false)) return take_over(!total->has(window::Share::kCannotShift));
+  if (std::exchange(is_voting_, false)) return hand_over(!total->has(window::Share::kCannotShift));
   for (const ToyToken& token : std::exchange(inbound_, {})) {
     require(token.time >= clock_ && token.time >= total->next, "a packet arrived in a partition's past");
     require(hashes_.contains(token.element()), "a packet went to the wrong partition");
@@ -215,7 +223,12 @@ void ToySession::go_on() {
   require(total->next >= clock_, "a checkpoint holds work from before its time");
   floor_ = total->next;
   synchronizer_.emplace(window::Synchronizer::Rules{kToyStop, kToyLookahead, kToyLookahead}, clock_, *total);
+  finish();
+}
+
+void ToySession::finish() {
   has_started_ = true;
+  shift_.reset();
   std::exchange(done_, {})(nullptr);
 }
 
@@ -224,7 +237,8 @@ void ToySession::spoil_if_due(Segment& segment) {
     --network_.flips_left;
     flip_shows_at_ = segment.start + static_cast<int64_t>(world_.random.below(60)) * 1ns;
   }
-  if (segment.end <= flip_shows_at_ && (self_ != 0 || segment.end <= network_.audit_fails_at)) return;
+  if (segment.end <= flip_shows_at_ && (self_ != team_.front() || segment.end <= network_.audit_fails_at))
+    return;
   switch (world_.random.below(3)) {
     case 0:
       return segment.links.push_back(
@@ -255,8 +269,12 @@ void ToySession::finish_epoch() {
     writer.flush();
     result_->checkpoint[id] = encode(element);
   }
-  if (shift_ && result_->ending == Ending::kNone) return later(world_.lag(100ms), [this] { hand_over(); });
-  std::exchange(done_, {})(nullptr);
+  if (!shift_) return finish();
+  if (result_->ending != Ending::kNone) return hand_over(false);
+  later(world_.lag(100ms), [this] {  // Now and then a host cannot be saved.
+    is_voting_ = true;
+    post(world_.one_in(20) ? window::Share{.flags = window::Share::kCannotShift} : window::Share{});
+  });
 }
 
 ToySession::Element ToySession::element_at(ElementId id) const {
@@ -264,35 +282,6 @@ ToySession::Element ToySession::element_at(ElementId id) const {
   std::ranges::copy_if(tokens_, std::back_inserter(element.tokens),
                        [id](auto& token) { return token.element() == id; });
   return element;
-}
-
-// Now and then a host cannot be saved.
-void ToySession::hand_over() {
-  for (const auto& [id, hash] : hashes_) {
-    if (const PartitionId heir = shift_->owners[id]; heir != self_) {
-      send(heir, std::pair(id, element_at(id)));
-      reduction_.sent_data(schedule_, heir);
-    }
-  }
-  is_shifting_ = true;
-  post(world_.one_in(20) ? window::Share{.flags = window::Share::kCannotShift} : window::Share{});
-}
-
-void ToySession::take_over(bool is_certain) {
-  if (is_certain) {
-    briefing_.placement = *shift_;
-    for (const auto& [id, element] : luggage_) {
-      hashes_[id] = element.hash;
-      flip_shows_at_ = std::min(flip_shows_at_, element.flip_shows_at);
-      tokens_.insert(element.tokens.begin(), element.tokens.end());
-    }
-    std::erase_if(hashes_, [this](const auto& each) { return shift_->owners[each.first] != self_; });
-    std::erase_if(tokens_, [this](const ToyToken& token) { return !hashes_.contains(token.element()); });
-    result_->costs.move_s = 0.1;
-  }
-  luggage_.clear();
-  shift_.reset();
-  std::exchange(done_, {})(nullptr);
 }
 
 ToySession* ToySession::find(PartitionId peer) const {
@@ -304,8 +293,8 @@ ToySession* ToySession::find(PartitionId peer) const {
 void ToySession::send(PartitionId peer, Frame frame) {
   auto& link = links_[peer];
   if (!link) link = std::make_shared<Pipe>(world_, nullptr, 4ms);
-  link->push([this, &network = network_, is_open = is_open_, life = life_,
-              key = std::pair(incarnation_, peer), address = briefing_.addresses[peer], from = self_,
+  link->push([this, &network = network_, is_open = is_open_, life = life_, peer,
+              key = std::pair(incarnation_, peer), address = briefing_.addresses[peer],
               frame = std::move(frame), sent = world_.now()]() mutable {
     World& world = network.world;
     for (const auto& [id, other] : network.sessions) {
@@ -314,9 +303,10 @@ void ToySession::send(PartitionId peer, Frame frame) {
       if (!is_meant || !*other->is_open_ || world.is_cut(life->machine, other->life_->machine)) continue;
       if (other->life_->paused_until > world.now())
         return sent = world.now(), false;  // its kernel still answers
-      other->receive(from, frame);
+      other->receive(frame);
       return true;
     }
+    if (*is_open && !depends_on(peer)) sent = world.now();
     if (*is_open && life->paused_until <= world.now() && world.now() - sent > network.failure_timeout) {
       sent = world.now();
       worker_.on_error(std::make_exception_ptr(Unreachable(address, "no answer")));
@@ -325,11 +315,16 @@ void ToySession::send(PartitionId peer, Frame frame) {
   });
 }
 
-void ToySession::receive(PartitionId from, const Frame& frame) {
+void ToySession::receive(const Frame& frame) {
   ++frames_;
   if (const auto* token = std::get_if<ToyToken>(&frame)) return inbound_.push_back(*token);
-  if (const auto* element = std::get_if<Luggage>(&frame)) return void(luggage_.insert(*element));
-  reduction_.receive(from, std::get<window::Notice>(frame));
+  if (const auto* element = std::get_if<Luggage>(&frame)) luggage_.insert(*element);
+  if (const auto* call = std::get_if<Call>(&frame)) call_ = *call;
+  const auto* notice = std::get_if<TeamNotice>(&frame);
+  if (!notice) return take_over();
+  if (notice->shifts > shifts_) early_.push_back(*notice);
+  if (notice->shifts != shifts_ || !reduction_) return;
+  reduction_->receive(notice->from, notice->notice);
   go_on();
 }
 

@@ -90,6 +90,7 @@ class ToySession final : public Session {
                  Done done) override;
   NetworkExtent extent() const override { return {kToyElements, kToyElements, 1}; }
   void expect_shift(placement::Placement placement) override { shift_ = std::move(placement); }
+  void sit_out(VirtualTime end, std::optional<placement::Placement> shifted, Done done) override;
   void on_answer(message::FileAnswer answer) override;
   std::pair<Activity, uint64_t> activity() const override;
   double take_cpu_seconds() override { return 0; }
@@ -106,7 +107,17 @@ class ToySession final : public Session {
     void serialize(auto& archive) { archive(hash, tokens, memory, flip_shows_at); }
   };
   using Luggage = std::pair<ElementId, Element>;
-  using Frame = std::variant<ToyToken, window::Notice, Luggage>;
+  struct Call {  // how an epoch ended, for a newcomer
+    VirtualTime end;
+    Ending ending = Ending::kNone;
+    bool shifts = false;
+  };
+  struct TeamNotice {
+    uint32_t shifts = 0;   // before its team was formed
+    PartitionId from = 0;  // its place there
+    window::Notice notice;
+  };
+  using Frame = std::variant<ToyToken, TeamNotice, Luggage, Call>;
 
   void later(WallDuration delay, std::function<void()> action);
   void want_file(uint64_t number);
@@ -116,12 +127,19 @@ class ToySession final : public Session {
   void go_on();
   void finish_epoch();
   Element element_at(ElementId id) const;
-  void hand_over();
-  void take_over(bool is_certain);
+  void form_team();
+  PartitionId place_of(PartitionId partition) const;
+  bool plays() const { return place_of(self_) < team_.size(); }
+  bool depends_on(PartitionId peer) const;
+  void on_lost(PartitionId peer);
+  void post_next();
+  void hand_over(bool shifts);
+  void take_over();
+  void finish();
   void spoil_if_due(Segment& segment);
   void send(PartitionId peer, Frame frame);
   ToySession* find(PartitionId peer) const;
-  void receive(PartitionId from, const Frame& frame);
+  void receive(const Frame& frame);
   void check_skew() const;
 
   ToyNetwork& network_;
@@ -134,8 +152,13 @@ class ToySession final : public Session {
   PartitionId self_;
   std::map<PartitionId, std::shared_ptr<Pipe>> links_;
 
+  std::set<PartitionId> lost_;
+
+  placement::Team team_;
+  uint32_t shifts_ = 0;
+  std::vector<TeamNotice> early_;
   window::Schedule schedule_;
-  window::Reduction reduction_;
+  std::optional<window::Reduction> reduction_;  // unless it sits out
   std::optional<window::Synchronizer> synchronizer_;
   VirtualTime clock_;
   VirtualTime floor_;
@@ -147,7 +170,8 @@ class ToySession final : public Session {
   std::set<uint64_t> files_;  // that it has fetched
 
   std::optional<placement::Placement> shift_;
-  bool is_shifting_ = false;
+  bool is_voting_ = false;
+  std::optional<Call> call_;
   std::map<ElementId, Element> luggage_;
 
   Done done_;  // of the call under way

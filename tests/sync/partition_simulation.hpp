@@ -176,6 +176,7 @@ class Simulation {
           [&](PartitionId id) {
             if (uint32_t windows = id % 3; !was_late)
               runs[id]->run_on(last, [&] { return windows == 0 || --windows == 0; });
+            if (runs[id]->plan().sits_out() && (!shift || shift->placement.elements_of(id).empty())) return;
             results[id] = runs[id]->run_epoch(order, stores[id], shift ? &*shift : nullptr);
             if (!is_late) return;
             if (!runs[id]->plan().sits_out()) bound = runs[id]->plan().skew_bound;  // after a shift
@@ -184,8 +185,15 @@ class Simulation {
           check);
       const EpochCosts costs = results[first].costs;
       const std::vector<PartitionId> team = runs[first]->plan().team;
+      const std::vector<PartitionId> played = placement.team();
       bool has_same_team = true;
-      if (shift && results[0].ending == Ending::kNone) {
+      const bool shifts = shift && results[first].ending == Ending::kNone;
+      for (PartitionId id = 0; id < runs.size(); ++id) {
+        const bool has_played = std::ranges::binary_search(played, id);
+        if (runs[id]->plan().sits_out())
+          runs[id]->follow(results[first].segment.end, shifts && !has_played ? &shift->placement : nullptr);
+      }
+      if (shifts) {
         for (PartitionId id = 0; id < runs.size(); ++id)
           EXPECT_EQ(runs[id]->plan().elements, shift->placement.elements_of(id));
         for (const PartitionId id : team)
@@ -203,7 +211,7 @@ class Simulation {
       EXPECT_EQ(costs.parks_bodies, runs[first]->exchange().parks_bodies());
       if (has_same_team && runs[first]->exchange().has_one_step() != had_one_step)
         outcome_.seen.insert("another shape");
-      commit(results);
+      commit(results, played);
     } while (now_ < experiment_.stop && (checkpoint_.empty() || random_.below(2) == 0));
     if (const FormKeeper* forms = runs[first]->forms(); forms != nullptr && forms->changes() > 2)
       outcome_.seen.insert("joined again");
@@ -226,11 +234,12 @@ class Simulation {
       throw BrokenPromise("clocks differ by more than a window");
   }
 
-  void commit(std::vector<EpochResult>& results) {
-    now_ = results[0].segment.end;
+  void commit(std::vector<EpochResult>& results, const std::vector<PartitionId>& team) {
+    now_ = results[team.front()].segment.end;
     checkpoint_.clear();
     std::vector<Segment> parts;
-    for (EpochResult& result : results) {
+    for (const PartitionId id : team) {
+      EpochResult& result = results[id];
       if (result.segment.end != now_) throw BrokenPromise("partitions disagree on an epoch's end");
       parts.push_back(std::move(result.segment));
       checkpoint_.merge(result.checkpoint);

@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <thread>
 
 #include "base/system.hpp"
@@ -35,21 +37,26 @@ Life life_of(int32_t pid) {
 class Survey {
  public:
   Survey(const Roster& roster, std::vector<RunStatus::Partition>& partitions)
-      : partitions_(partitions), connections_(partitions.size()), answers_(partitions.size()) {
+      : roster_(roster),
+        partitions_(partitions),
+        connections_(partitions.size()),
+        answers_(partitions.size()) {
     raise_soft_limit(RLIMIT_NOFILE);
     for (size_t id = 0; id < partitions.size(); ++id) {
-      if (!is_local(id) || life_of(partitions[id].machine.pid) != Life::kStopped)
+      if (!is_vacant(id) && (!is_local(id) || life_of(partitions[id].machine.pid) != Life::kStopped))
         dial(id, transport::Token(roster.secret));
     }
     const WallDuration deadline = wall_now() + kFirstPatience;
     ask(kFirstPatience);
-    while (may_still_run(roster)) {
+    const int64_t first_clock_ns = latest_clock_ns();
+    while (roster.state == "running" && lacks_any() && may_advance()) {
       std::this_thread::sleep_for(20ms);
       ask(kSecondPatience);
       if (wall_now() >= deadline) break;
     }
     for (size_t id = 0; id < partitions.size(); ++id) partitions[id].times = reading(id);
     ask(kSecondPatience);
+    goes_on_ = may_advance() && (!lacks_member() || latest_clock_ns() > first_clock_ns);
     for (size_t id = 0; id < partitions.size(); ++id) {
       auto& times = partitions[id].times;
       if (!times) continue;
@@ -69,20 +76,44 @@ class Survey {
   // Some worker is in another incarnation, whose times say nothing about the roster's.
   bool is_mixed() const { return is_mixed_; }
 
+  // Whoever has not answered is missed by neither the coordinator nor the team, and so is only out of reach
+  // from here.
+  bool goes_on() const { return goes_on_; }
+
  private:
+  bool is_idle(size_t id) const { return std::ranges::binary_search(roster_.idle, id); }
+  bool is_vacant(size_t id) const { return std::ranges::binary_search(roster_.vacant, id); }
   bool is_local(size_t id) const { return partitions_[id].machine.boot_id == here_; }
 
-  // The others stop for one that sits out only once the coordinator has missed it. The clocks that go with
-  // `frozen` must be those at which they have.
-  bool may_still_run(const Roster& roster) const {
-    bool lacks_idle = false, may_advance = false;
-    for (size_t id = 0; id < answers_.size(); ++id) {
-      const std::optional<ClockReading> times = reading(id);
-      lacks_idle |= !answers_[id] && (!times || times->next_ns == to_ns(kNever));
-      may_advance |=
-          answers_[id] && times->incarnation == roster.incarnation && partitions_[id].answer->may_advance;
+  auto ids() const { return std::views::iota(size_t{0}, partitions_.size()); }
+  bool lacks_any() const {
+    return std::ranges::any_of(ids(), [this](size_t id) { return !answers_[id] && !is_vacant(id); });
+  }
+  bool lacks_member() const {
+    return std::ranges::any_of(ids(), [this](size_t id) { return !answers_[id] && !is_idle(id); });
+  }
+
+  // The team stops for one that sits out only once the coordinator has missed it. The clocks that go with
+  // `frozen` must be those at which it has.
+  bool may_advance() const {
+    bool any_may = false;
+    for (const size_t id : ids()) {
+      if (is_idle(id)) continue;
+      if (!answers_[id] && is_local(id) && life_of(partitions_[id].machine.pid) != Life::kAwake) return false;
+      if (!answers_[id]) continue;
+      const WorkerStatus& answer = partitions_[id].answer.value();
+      if (answer.times.incarnation != roster_.incarnation || !answer.may_advance || answer.cut_off ||
+          answer.disk_is_stalled || answer.is_held_up)
+        return false;
+      any_may = true;
     }
-    return roster.state == "running" && lacks_idle && may_advance;
+    return any_may;
+  }
+
+  int64_t latest_clock_ns() const {
+    int64_t latest_ns = 0;
+    for (const auto& times : answers_) latest_ns = std::max(latest_ns, times ? times->clock_ns : 0);
+    return latest_ns;
   }
 
   // By all its addresses at once.
@@ -134,26 +165,29 @@ class Survey {
 
   std::optional<ClockReading> reading(size_t id) const {
     const MachineInfo& machine = partitions_[id].machine;
-    if (answers_[id] || !is_local(id) || life_of(machine.pid) == Life::kGone) return answers_[id];
+    if (answers_[id] || is_vacant(id) || !is_local(id) || life_of(machine.pid) == Life::kGone)
+      return answers_[id];
     return ClockFile::read(machine.clock_file);
   }
 
+  const Roster& roster_;
   std::vector<RunStatus::Partition>& partitions_;
   std::string here_ = boot_id();
   asio::io_context io_{1};
   std::vector<std::vector<transport::ConnectionPtr>> connections_;
   std::vector<std::optional<ClockReading>> answers_;
   int64_t awaited_ = 0;
-  bool is_mixed_ = false;
+  bool is_mixed_ = false, goes_on_ = false;
 };
 
 // Empty if nothing holds the run up.
-std::string hindrance(const std::vector<RunStatus::Partition>& partitions) {
+std::string hindrance(const Roster& roster, const std::vector<RunStatus::Partition>& partitions) {
   std::vector<std::string> silent;
   std::vector<size_t> cut_off;
   std::vector<size_t> stalled;
   size_t held_up = 0;
   for (size_t id = 0; id < partitions.size(); ++id) {
+    if (std::ranges::binary_search(roster.vacant, id)) continue;
     const MachineInfo& machine = partitions[id].machine;
     const WorkerStatus answer = partitions[id].answer.value_or(WorkerStatus{});
     if (!partitions[id].answer)
@@ -166,7 +200,7 @@ std::string hindrance(const std::vector<RunStatus::Partition>& partitions) {
   if (!cut_off.empty())
     return fmt::format("worker {} cannot hear the coordinator or a peer", fmt::join(cut_off, ", "));
   if (!stalled.empty()) return fmt::format("the disk of worker {} does not answer", fmt::join(stalled, ", "));
-  if (held_up > 0 && held_up == partitions.size())
+  if (held_up > 0 && held_up == partitions.size() - roster.vacant.size())
     return "the workers wait for a commit: a disk is slow, or hangs";
   return "";
 }
@@ -178,7 +212,11 @@ std::optional<Roster> survey(ReadableDisk& folder, std::vector<RunStatus::Partit
     partitions.clear();
     if (!roster) return roster;
     for (const MachineInfo& machine : roster->partitions) partitions.push_back({machine});
-    if (!Survey(*roster, partitions).is_mixed()) return roster;
+    if (const Survey survey(*roster, partitions); !survey.is_mixed()) {
+      if (roster->state == "running" && roster->hindrance.empty() && !survey.goes_on())
+        roster->hindrance = hindrance(*roster, partitions);
+      return roster;
+    }
     if (wall_now() - start < kRetryPatience) continue;
     if (roster->state == "running") roster->state = "recovering";
     return roster;
@@ -247,7 +285,7 @@ RunStatus ask_status(const Path& output) {
     return status;
   }
   status.state = roster ? roster->state : "starting";
-  status.reason = status.state == "running" ? hindrance(status.partitions) : "";
+  status.reason.clear();
   if (status.state == "frozen") status.reason = "the workers are being called to take new shares";
   if (roster && !roster->hindrance.empty()) status.reason = roster->hindrance;
   if (!has_coordinator)

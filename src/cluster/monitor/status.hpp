@@ -33,13 +33,14 @@ struct Roster {
   std::string state;  // starting, running, recovering, or frozen for a move
   std::optional<Duration> lookahead;
   std::vector<MachineInfo> partitions;
+  std::vector<PartitionId> idle, vacant;  // those that sit out, and of those the ones whose workers are lost
   uint32_t spares = 0;
   std::string secret;       // opens Service::kStatus only, for this run only; unrelated to the token
   Incarnation incarnation;  // in which the partitions were given out
   std::string hindrance;    // that only the coordinator knows of
 
   void serialize(auto& archive) {
-    archive(state, lookahead, partitions, spares, secret, incarnation, hindrance);
+    archive(state, lookahead, partitions, idle, vacant, spares, secret, incarnation, hindrance);
   }
 };
 

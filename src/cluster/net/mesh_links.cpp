@@ -60,6 +60,7 @@ void MeshLinks::give_up(PartitionId peer, const std::string& cause) {
 void MeshLinks::tick(WallDuration elapsed) {
   // A peer turns a dialer away until it has its own assignment.
   for (Dial& dial : dials_) {
+    if (!door_.depends_on(dial.peer)) continue;
     dial.waited += elapsed;
     if (dial.connection && !dial.done && dial.waited > 2 * settings_.failure_timeout) {
       std::exchange(dial.connection, nullptr)->close();
@@ -80,7 +81,8 @@ void MeshLinks::tick(WallDuration elapsed) {
   watches_.remove_if([&](Watch& watch) {
     // A new leg alone proves nothing: a path may carry a handshake and lose all that is larger.
     const transport::Stream::Health health = watch.stream->health();
-    const bool is_owed = health.awaiting || health.resending || health.probing;
+    const bool is_owed =
+        (health.awaiting || health.resending || health.probing) && door_.depends_on(watch.peer);
     watch.unanswered = is_owed && health.acknowledged <= watch.acknowledged ? watch.unanswered + looked : 0s;
     watch.acknowledged = std::max(watch.acknowledged, health.acknowledged);
     stalled_ |= watch.unanswered >= 3 * kLookInterval;

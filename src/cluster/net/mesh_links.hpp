@@ -3,6 +3,7 @@
 // A partition waits for a peer without limit, since it can't tell a slow one from a lost one. The kernel can:
 // a peer that is slow or paused still acknowledges, or else says that it has no room. So a link counts as cut
 // when it has owed an acknowledgement for the failure timeout, and no new byte has got through meanwhile.
+// That time runs only while the partition depends on the peer.
 #pragma once
 
 #include <list>

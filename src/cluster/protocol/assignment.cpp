@@ -57,6 +57,8 @@ void Assignment::give_out(Incarnation incarnation, Division division,
   checkpoint_ = checkpoint ? std::optional(checkpoint->id) : std::nullopt;
   start_ = first_epoch() > 0 ? history_.epochs[first_epoch() - 1].end : kTimeZero;
   unready_ = partitions;
+  fetching_ = {team_.begin(), team_.end()};
+  fetch_s_ = 0;
 
   std::vector<std::vector<RestoreSource>> sources(partitions);
   if (checkpoint) sources = std::move(checkpoint->sources);
@@ -73,6 +75,10 @@ void Assignment::on_shifted(placement::Placement placement) {
   division_.placement = std::move(placement);
   team_ = division_.placement.team();
   sealed_briefing_ = seal(encode(brief()));
+}
+
+void Assignment::on_fetched(PartitionId partition) {
+  if (fetching_.erase(partition) > 0) fetch_s_ = to_seconds(clock_.now() - given_out_);
 }
 
 bool Assignment::on_ready() {

@@ -29,6 +29,11 @@ class Assignment {
 
   const Bytes& sealed_briefing() const { return sealed_briefing_; }
 
+  void on_fetched(PartitionId partition);
+  // Those that have yet to fetch their elements, and how long the slowest of the others took.
+  const std::set<PartitionId>& fetching() const { return fetching_; }
+  double fetch_s() const { return fetch_s_; }
+
   // Returns whether that worker was the last.
   bool on_ready();
 
@@ -66,6 +71,8 @@ class Assignment {
   std::optional<CheckpointId> checkpoint_;
   VirtualTime start_;
   WallDuration given_out_{};
+  std::set<PartitionId> fetching_;
+  double fetch_s_ = 0;
   size_t unready_ = 0;
   double restore_s_ = 0;
 };

@@ -83,6 +83,7 @@ class CheckpointCopier : private CheckpointDepot::Network {
 
   // Returns whether a worker has come, gone, given notice or fallen silent.
   bool follow_pool(Incarnation incarnation);
+  void on_vacated() { present_.clear(); }  // so that it no longer waits for that worker
   bool tends_any() const { return is_renewed_ && !copies_.empty(); }  // since the roll call
   // The checkpoint that it looks after, if each part has a copy that can be had without those workers.
   std::optional<CheckpointId> whole_without(const std::set<WorkerId>& absent) const;

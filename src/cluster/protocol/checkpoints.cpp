@@ -173,9 +173,11 @@ double Checkpoints::epoch_s_max() const { return std::max(prudent_interval_s() /
 
 void Checkpoints::begin(CheckpointId id, uint32_t parts, bool is_extra) {
   CHECK(!making_ && (kept_.empty() || kept_.back().epoch < id.epoch));
-  making_ =
-      Making{.id = id, .copies = std::vector<uint8_t>(parts), .parts_left = parts, .is_extra = is_extra};
+  making_ = Making{.id = id, .copies = std::vector<uint8_t>(parts), .is_extra = is_extra};
+  for (PartitionId part = 0; part < parts; ++part) making_->awaited.insert(part);
 }
+
+void Checkpoints::excuse(PartitionId part) { making_.value().awaited.erase(part); }
 
 void Checkpoints::note_pause(double seconds) {
   if (making_) making_->pause_s = seconds;
@@ -195,7 +197,7 @@ bool Checkpoints::on_stored(const message::PartStored& stored, bool can_copy) {
   slowest_s = std::max(slowest_s, stored.cost_s);
   making_->lacks_part |= first && !stored.problem.empty();
   if (first && can_copy && stored.problem.empty()) return true;
-  --making_->parts_left;
+  making_->awaited.erase(stored.part);
   return false;
 }
 
@@ -220,7 +222,7 @@ void Checkpoints::keep_last(size_t count) {
 }
 
 std::optional<message::Prune> Checkpoints::conclude() {
-  if (!making_ || making_->parts_left > 0 || !making_->valid) return std::nullopt;
+  if (!making_ || !making_->awaited.empty() || !making_->valid) return std::nullopt;
   const Making made = *std::exchange(making_, std::nullopt);
   // A copy costs its sender as much as its receiver.
   cost_s_ = made.pause_s + kDelayPerWork * (made.store_s + 2 * made.copy_s);

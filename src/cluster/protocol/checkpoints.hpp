@@ -48,6 +48,10 @@ class Checkpoints {
   }
 
   void begin(CheckpointId id, uint32_t parts, bool is_extra = false);
+  // That partition sits out, and so has no part.
+  void excuse(PartitionId part);
+  // It has yet to be stored, or to get its second copy.
+  bool awaits(PartitionId part) const { return making_ && making_->awaited.contains(part); }
   void note_pause(double seconds);
 
   bool awaits_first_copy(const message::PartStored& stored) const;
@@ -95,7 +99,7 @@ class Checkpoints {
   struct Making {
     CheckpointId id;
     std::vector<uint8_t> copies;  // by part
-    uint32_t parts_left = 0;
+    std::set<PartitionId> awaited;
     bool is_extra = false;  // it is only prudent
     bool valid = false;
     bool lacks_part = false;  // and not only a second copy

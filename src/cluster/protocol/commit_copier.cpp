@@ -52,8 +52,10 @@ std::set<PartitionId> take_missing(auto& missing, EpochNumber epoch) {
 void CommitCopier::start(Incarnation incarnation, const RunWorkers& workers) {
   CHECK(history_.unproven.empty());  // or it could put a damaged epoch in the place of a sound copy
   incarnation_ = incarnation;
-  partitions_ = workers.assigned().size();
-  awaited_ = wanted_ = refilled_ = 0;
+  holders_ = workers.occupied();
+  awaited_.clear();
+  wanted_ = refilled_ = 0;
+  is_loading_ = is_outdated_ = false;
   segments_.clear();
   manifests_.clear();
   keepers_without_record_.clear();
@@ -69,14 +71,24 @@ void CommitCopier::start(Incarnation incarnation, const RunWorkers& workers) {
   }
   for (const PartitionId keeper : workers.keepers()) manifests_[keeper] = committed;
   std::set<DiskId> disks;
-  for (PartitionId partition = 0; partition < partitions_; ++partition) {
+  for (const PartitionId partition : holders_) {
     if (!disks.insert(workers.assigned_machines()[partition].disk).second && !manifests_.contains(partition))
       continue;
     const WorkerId worker = workers.assigned()[partition];
     if (!checked_.contains(worker)) checking_.insert(worker);
     send_(partition, {incarnation_, message::ListHoldings{checking_.contains(worker)}});
-    ++awaited_;
+    awaited_.insert(partition);
   }
+}
+
+void CommitCopier::on_vacated(PartitionId partition) {
+  awaited_.erase(partition);
+  is_done_ = false;
+  is_outdated_ = incarnation_ != Incarnation{};
+}
+
+void CommitCopier::follow(const RunWorkers& workers) {
+  if (is_outdated_ && awaited_.empty() && !is_loading_) start(incarnation_, workers);
 }
 
 void CommitCopier::on_holdings(PartitionId partition, const message::Holdings& holdings) {
@@ -95,19 +107,23 @@ void CommitCopier::on_holdings(PartitionId partition, const message::Holdings& h
     if (!holdings.has_record || !keeper->second.empty() || !holdings.sums.empty())
       keepers_without_record_.insert(partition);
   }
-  on_held();
+  on_held(partition);
 }
 
-void CommitCopier::on_held() {
-  if (awaited_ > 0 && --awaited_ == 0) keepers_without_record_.empty() ? send_batch() : send_records();
+void CommitCopier::on_held(PartitionId partition) {
+  if (awaited_.erase(partition) > 0) go_on();
+}
+
+void CommitCopier::go_on() {
+  if (awaited_.empty() && !is_outdated_) keepers_without_record_.empty() ? send_batch() : send_records();
 }
 
 // First, since the other copies are of no use without.
 void CommitCopier::send_records() {
   const Message message{incarnation_,
                         message::Hold{.record = seal(encode(history_.run)), .pins = history_.pins()}};
-  awaited_ = keepers_without_record_.size();
-  for (const PartitionId keeper : std::exchange(keepers_without_record_, {})) send_(keeper, message);
+  awaited_ = std::exchange(keepers_without_record_, {});
+  for (const PartitionId keeper : awaited_) send_(keeper, message);
 }
 
 void CommitCopier::send_batch() {
@@ -116,8 +132,8 @@ void CommitCopier::send_batch() {
   for (uint64_t bytes = 0; bytes < kBatchBytes && batch.size() < kBatchEpochs;) {
     const EpochNumber epoch = std::min(earliest_of(segments_), earliest_of(manifests_));
     if (epoch >= history_.epochs.size()) break;
-    const auto& [manifest, parts] =
-        batch.emplace_back(history_.epochs[epoch], take_missing(segments_, epoch));
+    auto& [manifest, parts] = batch.emplace_back(history_.epochs[epoch], take_missing(segments_, epoch));
+    std::erase_if(parts, [&all = manifest.segments](PartitionId part) { return all.at(part).bytes == 0; });
     wanted_ += parts.size();
     for (const PartitionId part : parts) bytes += manifest.segments.at(part).bytes;
     for (const PartitionId keeper : take_missing(manifests_, epoch))
@@ -130,10 +146,10 @@ void CommitCopier::send_batch() {
     if (refilled_ > 0) on_done_(refilled_);
     return;
   }
-  auto load = [this, holds, batch = std::move(batch), partitions = partitions_] {
+  auto load = [this, holds, batch = std::move(batch), holders = holders_] {
     for (const auto& [manifest, parts] : batch) {
       for (auto& [part, segment] : load_some_segments(ledger_, manifest, parts)) {
-        (*holds)[PartitionId(part % partitions)].segments.push_back(
+        (*holds)[holders[part % holders.size()]].segments.push_back(
             {{manifest.epoch, manifest.incarnation}, part, std::move(segment)});
       }
     }
@@ -141,13 +157,16 @@ void CommitCopier::send_batch() {
   // What cannot be read here is run again by `resume`.
   auto send = [this, holds, incarnation = incarnation_](const JobResult&) {
     if (incarnation != incarnation_) return;
-    awaited_ = holds->size() + 1;
+    is_loading_ = false;
+    if (is_outdated_) return;
     for (auto& [partition, hold] : *holds) {
+      awaited_.insert(partition);
       refilled_ += hold.segments.size();
       send_(partition, {incarnation_, std::move(hold)});
     }
-    on_held();
+    go_on();
   };
+  is_loading_ = true;
   executor_.run(JobQueue::kCommit, std::move(load), std::move(send));
 }
 

@@ -31,8 +31,13 @@ class CommitCopier {
   void start(Incarnation incarnation, const RunWorkers& workers);
   void abandon() {
     incarnation_ = {};
-    is_done_ = has_met_damage_ = false;
+    is_done_ = has_met_damage_ = is_outdated_ = false;
   }
+
+  // That partition's worker is lost, and the incarnation goes on. So follow() starts again, once the others
+  // have given the answers that they owe.
+  void on_vacated(PartitionId partition);
+  void follow(const RunWorkers& workers);
 
   // After a failure: every worker is to read its copies through again.
   void doubt_all() { checked_.clear(); }
@@ -42,12 +47,13 @@ class CommitCopier {
   bool take_damage() { return std::exchange(has_met_damage_, false); }
 
   void on_holdings(PartitionId partition, const message::Holdings& holdings);
-  void on_held();
+  void on_held(PartitionId partition);
 
  private:
   // Stretches of epochs, by the partition whose segments they are or the keeper that lacks their manifests.
   using Missing = std::map<PartitionId, std::vector<Stretch>>;
 
+  void go_on();
   void send_records();
   void send_batch();
 
@@ -58,8 +64,10 @@ class CommitCopier {
   std::function<void(size_t)> on_done_;
 
   Incarnation incarnation_;
-  uint32_t partitions_ = 0;
-  size_t awaited_ = 0;  // answers
+  std::vector<PartitionId> holders_;
+  std::set<PartitionId> awaited_;  // their answers
+  bool is_loading_ = false;
+  bool is_outdated_ = false;
   Missing segments_;
   Missing manifests_;
   std::set<PartitionId> keepers_without_record_;

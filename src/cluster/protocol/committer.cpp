@@ -63,8 +63,7 @@ pacing::Holdup Committer::holdup() const {
   if (unpublished_ >= kUnpublishedMax) return {pacing::Holdup::kResults};
   if (!epochs_.empty()) {
     const Epoch& epoch = *epochs_.front();
-    if (const auto late = std::ranges::find(epoch.segments, ""); late != epoch.segments.end())
-      return {pacing::Holdup::kWorkerDisk, static_cast<PartitionId>(late - epoch.segments.begin())};
+    if (!epoch.missing.empty()) return {pacing::Holdup::kWorkerDisk, *epoch.missing.begin()};
     if (!epoch.keepers_left.empty()) return {pacing::Holdup::kWorkerDisk, *epoch.keepers_left.begin()};
     if (epoch.awaits_standby) return {pacing::Holdup::kStandby};
   }
@@ -75,8 +74,9 @@ std::optional<PartitionId> Committer::sole_holdup() const {
   const pacing::Holdup late = holdup();
   if (late.kind != pacing::Holdup::kWorkerDisk) return std::nullopt;
   const Epoch& epoch = *epochs_.front();
-  return epoch.missing + epoch.keepers_left.size() == 1 && partitions_ > 1 ? std::optional(late.partition)
-                                                                           : std::nullopt;
+  return epoch.missing.size() + epoch.keepers_left.size() == 1 && partitions_ > 1
+             ? std::optional(late.partition)
+             : std::nullopt;
 }
 
 void Committer::abandon() {
@@ -93,7 +93,7 @@ void Committer::start(Incarnation incarnation, EpochNumber first, uint32_t parti
   first_ = first;
   partitions_ = partitions;
   keepers_ = std::move(keepers);
-  keepers_have_record_ = false;
+  keepers_with_record_.clear();
   seam_ = Seam{};
   if (reruns_.contains(first - 1)) {
     seam_ = reruns_.at(first - 1);
@@ -118,20 +118,39 @@ void Committer::check_ledger(std::function<void(bool)> then) {
                 [is_whole, then = std::move(then)](const JobResult&) { then(*is_whole); });
 }
 
-void Committer::send_to_keepers(const Manifest& manifest) {
-  message::Keep keep{manifest};
-  if (!std::exchange(keepers_have_record_, true)) {
+void Committer::send_to_keeper(PartitionId keeper, Epoch& epoch) {
+  epoch.keepers_left.insert(keeper);
+  message::Keep keep{epoch.manifest};
+  if (keepers_with_record_.insert(keeper).second) {
     if (sealed_record_.empty()) sealed_record_ = seal(encode(history_.run));
     keep.record = sealed_record_;
     keep.earlier = history_.pins();
   }
-  const Message message{incarnation_, std::move(keep)};
-  for (const PartitionId keeper : keepers_) listener_.send_to(keeper, message);
+  listener_.send_to(keeper, {incarnation_, std::move(keep)});
 }
 
-void Committer::expect(EpochNumber epoch) {
+void Committer::replace_keepers(std::set<PartitionId> keepers) {
+  const std::set<PartitionId> before = std::exchange(keepers_, std::move(keepers));
+  if (epochs_.empty() || epochs_.front()->keepers_left.empty()) return;
+  for (const PartitionId keeper : keepers_) {
+    if (!before.contains(keeper)) send_to_keeper(keeper, *epochs_.front());
+  }
+  const EpochNumber number = first_;
+  for (const PartitionId keeper : before) {
+    if (!keepers_.contains(keeper)) on_kept(keeper, number);
+  }
+}
+
+bool Committer::depends_on(PartitionId partition) const {
+  return std::ranges::any_of(epochs_, [partition](const auto& epoch) {
+    return epoch->missing.contains(partition) || !epoch->segments[partition].empty();
+  });
+}
+
+void Committer::expect(EpochNumber epoch, const placement::Team& team) {
   CHECK(epoch == first_ + epochs_.size() && epochs_.size() < kUnsettledMax);
-  epochs_.push_back(std::make_shared<Epoch>(Epoch{std::vector<Bytes>(partitions_), partitions_}));
+  epochs_.push_back(
+      std::make_shared<Epoch>(Epoch{std::vector<Bytes>(partitions_), {team.begin(), team.end()}}));
 }
 
 void Committer::on_report(Report report) {
@@ -143,17 +162,16 @@ void Committer::on_report(Report report) {
 void Committer::on_segment(PartitionId partition, message::SegmentStored stored) {
   if (stored.epoch - first_ >= epochs_.size() || stored.segment.empty()) return;
   Epoch& epoch = *epochs_[stored.epoch - first_];
-  if (epoch.missing == 0 || !epoch.segments.at(partition).empty()) return;
+  if (epoch.missing.erase(partition) == 0) return;
   epoch.segments[partition] = std::move(stored.segment);
   epoch.balance += stored.balance;
-  --epoch.missing;
   advance();
 }
 
 void Committer::advance() {
   if (epochs_.empty()) return;
   const std::shared_ptr<Epoch> epoch = epochs_.front();
-  if (epoch->missing > 0 || !epoch->report || std::exchange(epoch->begun, true)) return;
+  if (!epoch->missing.empty() || !epoch->report || std::exchange(epoch->begun, true)) return;
   const auto& failure = epoch->report->failure;
   if (!failure && !audit(*epoch)) return;
   if (first_ < history_.epochs.size()) return compare(epoch);
@@ -290,8 +308,7 @@ void Committer::prepare(const std::shared_ptr<Epoch>& epoch) {
     epoch->manifest.pins = uncommitted_pins();
   };
   in_background(pacing::Holdup::kOutputDisk, std::move(work), [this, epoch] {
-    epoch->keepers_left = keepers_;
-    send_to_keepers(epoch->manifest);
+    for (const PartitionId keeper : keepers_) send_to_keeper(keeper, *epoch);
   });
 }
 
@@ -312,7 +329,7 @@ void Committer::commit(const std::shared_ptr<Epoch>& epoch) {
   CHECK(history_.unproven.empty() && !history_.is_complete());
   // The present incarnation made it, and the workers hold all of it.
   CHECK(manifest.incarnation == incarnation_ && manifest.segments.size() == partitions_);
-  CHECK(epoch->missing == 0 && epoch->keepers_left.empty());
+  CHECK(epoch->missing.empty() && epoch->keepers_left.empty());
   history_.epochs.push_back(manifest);
   checkpoints_.clear();
   failed_.reset();

@@ -1,6 +1,6 @@
 // Takes finished epochs through the commit, one at a time and in order, while the workers run the next.
 //
-//   1. Each worker makes its segment durable, and only then sends it, with its balance. Those must add up.
+//   1. Each member makes its segment durable, and only then sends it, with its balance. Those must add up.
 //   2. The manifest goes to two workers, which make it durable with the files that it pins.
 //      A standby that is following then makes the whole epoch durable.
 //   3. The segments become durable in the output folder, and the manifest is renamed into place.
@@ -80,6 +80,9 @@ class Committer {
   // The epochs from `first` on will be run by `partitions` workers, of which `keepers` hold the manifests.
   void start(Incarnation incarnation, EpochNumber first, uint32_t partitions, std::set<PartitionId> keepers);
 
+  // One of them has been lost, and the incarnation goes on.
+  void replace_keepers(std::set<PartitionId> keepers);
+
   // Once the commits under way are durable: whether the output folder can restore all of the history.
   void check_ledger(std::function<void(bool is_whole)> then);
 
@@ -88,8 +91,12 @@ class Committer {
     return before_failure_ && start < *before_failure_ ? *before_failure_ : kNever;
   }
 
-  // The next epoch has been ordered.
-  void expect(EpochNumber epoch);
+  // The next epoch has been ordered. Only the `team` has segments.
+  void expect(EpochNumber epoch, const placement::Team& team);
+  // That partition has one in an epoch that is not settled.
+  bool depends_on(PartitionId partition) const;
+  // An epoch has passed the keepers, and is not yet in the history.
+  bool awaits_standby() const { return !epochs_.empty() && epochs_.front()->awaits_standby; }
 
   // So many epochs are under way that the workers must wait: a slow disk costs time, and no memory.
   bool is_full() const;
@@ -108,7 +115,7 @@ class Committer {
  private:
   struct Epoch {
     std::vector<Bytes> segments;  // by partition; empty until it has come
-    uint32_t missing = 0;
+    std::set<PartitionId> missing;
     std::optional<Report> report;
     bool begun = false;
     Balance balance;
@@ -119,7 +126,7 @@ class Committer {
     std::vector<Manifest> replacements;  // that were committed when it matched
   };
 
-  void send_to_keepers(const Manifest& manifest);
+  void send_to_keeper(PartitionId keeper, Epoch& epoch);
   void advance();
   bool audit(Epoch& epoch);
   std::optional<std::string> difference_from(const Manifest& manifest, bool is_unproven, const Epoch& epoch);
@@ -160,7 +167,7 @@ class Committer {
   Incarnation incarnation_;
   uint32_t partitions_ = 0;
   std::set<PartitionId> keepers_;
-  bool keepers_have_record_ = false;
+  std::set<PartitionId> keepers_with_record_;
   Bytes sealed_record_;
 
   EpochNumber first_ = 0;  // the number of epochs_.front()

@@ -51,7 +51,9 @@ void Coordinator::tick(WallDuration elapsed) {
   freeze_for_silent(elapsed);
   pass_over_silent();
   if (phase_ >= Phase::kEnding) return;
+  pass_over_slow_newcomers();
   review_spares();
+  if (!committer_.awaits_standby()) commit_copier_.follow(workers_);
   const bool awaits_copies = checkpoints_.is_time() || moves_.wants_move() || leavers_.has_any();
   if (checkpoint_copier_.pass_over_slow(elapsed, phase_ == Phase::kRunning && awaits_copies)) go_on();
   if (checkpoint_copier_.follow_pool(incarnation_)) go_on();
@@ -89,6 +91,9 @@ void Coordinator::on_message(WorkerId worker, Message message) {
     if (member.partition || phase_ == Phase::kGathering) on_trouble(worker, *trouble);
   } else if (member.partition && is_given_out()) {
     dispatch(worker, *member.partition, message);
+  } else if (const auto* part = std::get_if<message::PartStored>(&message.body); part && is_given_out()) {
+    // It was told to make that copy before its partition was vacated.
+    on_depot_message(worker, {incarnation_, message::Deposited{part->checkpoint, part->part, part->problem}});
   }
 }
 
@@ -101,6 +106,8 @@ void Coordinator::dispatch(WorkerId worker, PartitionId partition, Message& mess
       suspect("the workers all wait for each other, so a connection between them is dead", false,
               settings_.policy.failure_timeout);
     }
+  } else if (std::holds_alternative<message::Fetched>(message.body)) {
+    assignment_.on_fetched(partition);
   } else if (std::holds_alternative<message::Ready>(message.body)) {
     member.ready_s = wall_s();
     if (phase_ == Phase::kStarting && assignment_.on_ready()) on_ready();
@@ -110,6 +117,8 @@ void Coordinator::dispatch(WorkerId worker, PartitionId partition, Message& mess
     if (!epochs_.on_finished(partition, std::move(*finished))) return;
     epochs_.conclude(spent(), recoveries());
     go_on();
+  } else if (const auto* followed = std::get_if<message::Followed>(&message.body)) {
+    epochs_.on_followed(*followed);
   } else if (auto* segment = std::get_if<message::SegmentStored>(&message.body)) {
     committer_.on_segment(partition, std::move(*segment));
   } else if (const auto* kept = std::get_if<message::Kept>(&message.body)) {
@@ -117,7 +126,7 @@ void Coordinator::dispatch(WorkerId worker, PartitionId partition, Message& mess
   } else if (const auto* holdings = std::get_if<message::Holdings>(&message.body)) {
     commit_copier_.on_holdings(partition, *holdings);
   } else if (std::holds_alternative<message::Held>(message.body)) {
-    commit_copier_.on_held();
+    commit_copier_.on_held(partition);
   } else if (const auto* part = std::get_if<message::PartStored>(&message.body)) {
     (part->part == partition ? member.saved_s : member.copied_s) = wall_s();
     // A cut may lie wider than is known: the mesh needs only one of each pair to take connections.
@@ -187,57 +196,6 @@ void Coordinator::enrol(WorkerId worker) {
   if (!pool_.is_staying(worker)) leavers_.on_notice(worker);
   gathering_.call_newcomer(incarnation_, worker);
   if (!workers_.assigned().empty()) pool_.send(worker, {incarnation_, message::StandBy{tenancy_}});
-}
-
-// It stays a member, so that its checkpoint can be fetched.
-void Coordinator::move_off(WorkerId worker) {
-  if (phase_ >= Phase::kEnding || !workers_.members().contains(worker)) return;
-  workers_.members().at(worker).strikes = RunWorkers::kStrikesMax;
-  if (last_cause_.empty()) last_cause_ = "it has left " + workers_.name(worker);
-  // A replay's epochs cannot be cut short, and it has nothing new to save.
-  if (phase_ == Phase::kStarting || (phase_ == Phase::kRunning && epochs_.has_replay_left())) call_roll();
-  if (phase_ == Phase::kRunning) moves_.want_move();
-}
-
-void Coordinator::on_notice(WorkerId worker) {
-  if (phase_ >= Phase::kEnding || !leavers_.on_notice(worker) || !is_given_out()) return;
-  last_cause_ = workers_.name(worker) + " gave notice";
-  phase_ == Phase::kStarting ? call_roll() : epochs_.hurry_move();
-}
-
-// They go once those that stay hold every commit and the checkpoint. With nobody to take over, they leave the
-// commits with the output folder and the checkpoint with a depot, since a launcher replaces only those that
-// have gone.
-void Coordinator::release_leavers() {
-  if (commit_copier_.take_damage()) {
-    services_.log.notify(
-        "a commit is damaged in the output folder, so workers that gave notice stay with their copies until "
-        "the run ends. `slowlight resume` mends it");
-  }
-  if (phase_ == Phase::kRunning && commit_copier_.is_done() && !checkpoint_copier_.is_copying() &&
-      !checkpoint_copier_.needs_leavers())
-    leavers_.release_spares();
-  if (phase_ != Phase::kGathering) return;
-  leavers_.release_those_of_shared_disks();
-  if (!gathering_.is_patience_over() || !workers_.all_answered()) return;
-  if (workers_.usable().empty() || history().epochs.empty()) release_last_leavers();
-}
-
-void Coordinator::release_last_leavers() {
-  if (ledger_ == Ledger::kUnchecked) {
-    ledger_ = Ledger::kBeingChecked;
-    committer_.check_ledger([this, incarnation = incarnation_](bool is_whole) {
-      if (incarnation == incarnation_) ledger_ = is_whole ? Ledger::kWhole : Ledger::kLacking;
-    });
-  }
-  if (!checkpoint_copier_.tends_any()) {
-    if (const auto held = checkpoints_.newest_held(workers_, checkpoint_copier_.holders()))
-      checkpoint_copier_.renew(incarnation_, *held);
-  }
-  if (checkpoint_copier_.is_copying() || ledger_ == Ledger::kBeingChecked) return;
-  const bool keeps_checkpoint =
-      !checkpoint_copier_.needs_leavers() || checkpoint_copier_.shares_workers_disk();
-  leavers_.release_all(ledger_ == Ledger::kLacking ? "commits" : keeps_checkpoint ? "" : "checkpoint");
 }
 
 void Coordinator::abandon_incarnation() {

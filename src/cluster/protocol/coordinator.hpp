@@ -136,8 +136,6 @@ class Coordinator final : public Borrower, private Committer::Listener {
   // From the roll call to the end.
   void borrow();
   void enrol(WorkerId worker);
-  void release_leavers();
-  void release_last_leavers();
   void abandon_incarnation();
   void call_roll(bool asks_depots_afresh = true);
   void start_if_gathered();
@@ -156,6 +154,13 @@ class Coordinator final : public Borrower, private Committer::Listener {
   void on_proven() override { commit_copier_.start(incarnation_, workers_); }
   void release_if_quiet();
 
+  // coordinator_departures.cpp: workers that the run goes on without, though nothing need be run again.
+  void release_leavers();
+  void release_last_leavers();
+  bool can_vacate(PartitionId partition) const;
+  void vacate(WorkerId worker, const std::string& what);
+  void pass_over_slow_newcomers();
+
   // coordinator_failures.cpp: what has gone wrong, and whether to try again.
   void on_resumed();
   void on_trouble(WorkerId worker, const message::Trouble& trouble);
@@ -168,6 +173,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   bool needs_in_move(WorkerId worker) const;
   void note_dropout(WorkerId worker);
   void freeze_for_silent(WallDuration elapsed);
+  std::string describe_silence(WorkerId worker) const;
   void pass_over_silent();
   bool is_quicker_without(const std::set<WorkerId>& silent, WallDuration waited) const;
   void suspect(const std::string& what, bool is_cause, WallDuration unnoticed,

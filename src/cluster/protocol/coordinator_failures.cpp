@@ -61,6 +61,11 @@ void Coordinator::freeze_for_silent(WallDuration elapsed) {
     pool_.freeze(worker, freezes && member.partition && is_given_out());
 }
 
+std::string Coordinator::describe_silence(WorkerId worker) const {
+  return fmt::format("{} has been silent for {:.1f} s, so the run goes on without it", workers_.name(worker),
+                     to_seconds(pool_.silence(worker)));
+}
+
 // Waiting until that has cost as much as going on would loses at most twice what foresight could. The silent
 // workers stay members until the timeout, and the roll call that awaits them fences them if they wake.
 // Work that has failed since the last progress gets the whole timeout, as it may be what stalls its machines.
@@ -78,6 +83,7 @@ void Coordinator::pass_over_silent() {
     silent.insert(worker);
     if (!member.partition || member.is_passed_over || pool_.silence(worker) <= patience) continue;
     if (member.shares_silence) return;
+    if (can_vacate(*member.partition)) return vacate(worker, describe_silence(worker));
     if (attempts_.has_failed(placement, *member.partition)) return;
     overdue.push_back(worker);
     waited = std::max(waited, pool_.silence(worker));
@@ -87,8 +93,7 @@ void Coordinator::pass_over_silent() {
   const bool is_failure = phase_ != Phase::kGathering || needs_in_move(overdue.front());
   for (const WorkerId worker : overdue) {
     RunWorkers::Member& member = workers_.members().at(worker);
-    const std::string what = fmt::format("{} has been silent for {:.1f} s, so the run goes on without it",
-                                         workers_.name(worker), to_seconds(pool_.silence(worker)));
+    const std::string what = describe_silence(worker);
     member.is_passed_over = member.is_quiet = true;
     note_dropout(worker);
     if (is_failure && worker == overdue.front()) {
@@ -145,10 +150,15 @@ bool Coordinator::blame_share_of_lost(WorkerId worker, PartitionId partition) {
 void Coordinator::on_lost(WorkerId worker, const std::string& cause, WallDuration silence) {
   const std::string what = fmt::format("lost {}: {}", workers_.name(worker), cause);
   const std::optional<PartitionId> assigned = workers_.members().at(worker).partition;
+  if (assigned && can_vacate(*assigned)) {
+    vacate(worker, what);
+    return workers_.remove(worker);
+  }
   const bool is_failure = phase_ == Phase::kGathering ? needs_in_move(worker) : assigned.has_value();
   bool is_excused = false;
+  // In a roll call the way that was just chosen has yet to be tried, and now cannot be among so many.
+  if (is_failure || phase_ == Phase::kGathering) moves_.allow_tries_again();
   if (is_failure && phase_ < Phase::kEnding) {
-    moves_.allow_tries_again();
     is_excused = blame_share_of_lost(worker, *assigned);
     if (!is_excused) note_dropout(worker);
   }

@@ -142,11 +142,42 @@ void EpochDriver::order() {
   run.has_one_disk = ends_in_checkpoint_ && run_.workers.one_for_each_disk().size() == 1;
 
   ++next_epoch_;
-  awaited_ = run_.workers.assigned().size();
-  finished_.assign(awaited_, std::nullopt);
-  if (ends_in_checkpoint_) run_.checkpoints.begin({next_epoch_, incarnation}, awaited_, !is_due);
-  run_.committer.expect(run.epoch);
-  for (PartitionId partition = 0; partition < awaited_; ++partition) send_(partition, {incarnation, run});
+  finished_.assign(run_.workers.assigned().size(), message::Finished{});
+  if (ends_in_checkpoint_) run_.checkpoints.begin({next_epoch_, incarnation}, finished_.size(), !is_due);
+  run_.committer.expect(run.epoch, run_.assignment.team());
+  send_orders(std::move(run));
+}
+
+void EpochDriver::send_orders(message::RunEpoch run) {
+  const Assignment& assignment = run_.assignment;
+  const placement::Team next = run.shift ? run.shift->team() : placement::Team();
+  for (PartitionId partition = 0; partition < finished_.size(); ++partition) {
+    run.is_newcomer = !assignment.plays(partition);
+    if (run.is_newcomer && ends_in_checkpoint_) run_.checkpoints.excuse(partition);
+    if (run.is_newcomer && !std::ranges::binary_search(next, partition)) continue;
+    run.order.checkpoint = ends_in_checkpoint_ && !run.is_newcomer;
+    run.is_dated = partition == assignment.team().front();
+    finished_[partition].reset();
+    ++awaited_;
+    send_(partition, {assignment.incarnation(), run});
+  }
+}
+
+bool EpochDriver::needs(PartitionId partition) const {
+  const auto& shift = run_.moves.shift();
+  return run_.assignment.plays(partition) || (shift && std::ranges::count(shift->owners, partition) > 0);
+}
+
+// `team` is the one that played the epoch.
+void EpochDriver::tell_idle(const placement::Team& team, bool has_shifted) {
+  const Assignment& assignment = run_.assignment;
+  for (const PartitionId partition : run_.workers.occupied()) {
+    if (assignment.plays(partition)) continue;
+    message::SatOut sat_out{reached_};
+    if (has_shifted && !std::ranges::binary_search(team, partition))
+      sat_out.shifted = assignment.division().placement;
+    send_(partition, {assignment.incarnation(), std::move(sat_out)});
+  }
 }
 
 bool EpochDriver::on_finished(PartitionId partition, message::Finished finished) {
@@ -161,27 +192,29 @@ void EpochDriver::add_own_findings(std::span<EpochCosts> all) const {
   for (size_t partition = 0; partition < all.size(); ++partition) {
     EpochCosts& part = all[partition];
     for (const auto& [holdup, seconds] : holdups_) part.disk_s += seconds;
-    const auto found = run_.workers.members().find(run_.workers.assigned()[partition]);
-    if (found == run_.workers.members().end()) continue;
-    const RunWorkers::Member& member = found->second;
+    if (run_.workers.is_vacant(PartitionId(partition))) continue;
+    const RunWorkers::Member& member = run_.workers.members().at(run_.workers.assigned()[partition]);
     std::tie(part.robbed, part.joined_s, part.ready_s, part.finished_s, part.saved_s, part.copied_s) =
         std::tie(member.machine.robbed, member.joined_s, member.ready_s, member.finished_s, member.saved_s,
                  member.copied_s);
   }
 }
 
-// Each partition's epochs add up to the run, but one that leaves the team ends its last before the shift
-// does. So an epoch ends by the clock of one that plays on. The clocks of those that sit out start with the
-// team's.
+// Each member's epochs add up to the run, but one that leaves the team ends its last before the shift does.
+// So an epoch ends by the clock of one that plays on, if there is any. A newcomer's clock starts from that.
 double EpochDriver::wall_s_of(std::span<const EpochCosts> all) {
-  const bool is_first = clocks_s_.empty();
   clocks_s_.resize(all.size());
-  const PartitionId first = run_.assignment.team().front();
-  for (PartitionId id = 0; id < all.size(); ++id)
-    clocks_s_[id] += all[is_first && !run_.assignment.plays(id) ? first : id].wall_s;
+  const placement::Team& team = run_.assignment.team();
+  for (const PartitionId id : team) clocks_s_[id] += all[id].wall_s;
   const auto& shift = run_.moves.shift();
-  const double now_s =
-      std::max(told_s_, clocks_s_[shift && all[first].move_s > 0 ? shift->team().front() : first]);
+  const placement::Team next = shift && all[team.front()].move_s > 0 ? shift->team() : team;
+  const auto stayer = std::ranges::find_first_of(team, next);
+  const double now_s = stayer != team.end()
+                           ? std::max(told_s_, clocks_s_[*stayer])
+                           : told_s_ + std::ranges::max_element(all, {}, &EpochCosts::wall_s)->wall_s;
+  for (PartitionId id = 0; id < all.size(); ++id) {
+    if (!run_.assignment.plays(id)) clocks_s_[id] = now_s;
+  }
   return now_s - std::exchange(told_s_, now_s);
 }
 
@@ -189,7 +222,9 @@ void EpochDriver::conclude(const Spent& spent, uint32_t recoveries) {
   const auto earlier = [](const supervisor::HostFailure& a, const supervisor::HostFailure& b) {
     return std::pair(a.time, a.host) < std::pair(b.time, b.host);
   };
-  Committer::Report report{.end = finished_[0]->end, .ending = finished_[0]->ending, .spent = spent};
+  const placement::Team team = run_.assignment.team();
+  const message::Finished& first = finished_[team.front()].value();
+  Committer::Report report{.end = first.end, .ending = first.ending, .spent = spent};
   std::vector<EpochCosts> all;
   double pause_s = 0;
   for (auto& finished : finished_) {
@@ -203,7 +238,6 @@ void EpochDriver::conclude(const Spent& spent, uint32_t recoveries) {
   }
   awaited_s_.clear();
   add_own_findings(all);
-  const placement::Team& team = run_.assignment.team();
   const std::vector<EpochCosts> costs = placement::costs_of(team, all);
   pacing::Diagnosis diagnosis = pacing::diagnose(costs, holdups_);
   if (diagnosis.limited_by != "worker disk") diagnosis.slowest = team[diagnosis.slowest];
@@ -213,6 +247,10 @@ void EpochDriver::conclude(const Spent& spent, uint32_t recoveries) {
   report.timing = {wall_s_of(all),    dilation_.target(),           diagnosis.limited_by,
                    diagnosis.slowest, division.placement.lookahead, division.skew_bound,
                    recoveries};
+
+  for (PartitionId id = 0; id < all.size(); ++id) {
+    if (!run_.assignment.plays(id)) all[id].wall_s = report.timing.wall_s;
+  }
 
   run_.checkpoints.add_work(report.timing.wall_s, report.end - reached_, all,
                             run_.workers.assigned_machines());
@@ -230,6 +268,7 @@ void EpochDriver::conclude(const Spent& spent, uint32_t recoveries) {
     budget_ = std::max(budget_, full_budget_ / kFirstEpochsPerFull);
   }
   reached_ = report.end;
+  if (report.ending != Ending::kGuestFailed) tell_idle(team, shifted.has_value());
   run_.committer.on_report(std::move(report));
 }
 
@@ -250,8 +289,9 @@ void EpochDriver::name_slow_disk(const pacing::Diagnosis& diagnosis) {
   if (!is_workers && diagnosis.limited_by != "output disk") return;
   const pacing::Holdup disk = is_workers ? pacing::Holdup{pacing::Holdup::kWorkerDisk, diagnosis.slowest}
                                          : pacing::Holdup{pacing::Holdup::kOutputDisk};
-  if (holdups_[disk] < kSlowDiskSeconds || !slow_disks_.insert(disk).second) return;
   const RunWorkers& workers = run_.workers;
+  if (is_workers && workers.is_vacant(disk.partition)) return;
+  if (holdups_[disk] < kSlowDiskSeconds || !slow_disks_.insert(disk).second) return;
   run_.services.log.notify(
       fmt::format("the run is waiting for a slow disk: that of {}",
                   is_workers ? workers.name(workers.assigned()[disk.partition]) : "the output folder"));

@@ -1,5 +1,6 @@
 // Keeps the assigned workers running: orders one epoch after another, first those that must be replayed, and
-// makes one report for the Committer of what they say about each.
+// makes one report for the Committer of what they say about each. Those that sit out get no order, unless a
+// shift calls them into the team.
 #pragma once
 
 #include "cluster/protocol/assignment.hpp"
@@ -45,10 +46,13 @@ class EpochDriver {
   void order();
   // The placement is past its first epoch, in which hosts start and caches fill, and no shift is under way.
   bool is_settled() const { return is_warm_ && !run_.moves.shift(); }
+  // It plays, or is about to.
+  bool needs(PartitionId partition) const;
   bool holds_dilation() const { return dilation_.holds_wanted(); }
 
   // Returns whether the epoch has now ended everywhere.
   bool on_finished(PartitionId partition, message::Finished finished);
+  void on_followed(const message::Followed& followed) { workers_cpu_s_ += followed.cpu_s; }
   // Then hands it to the Committer.
   void conclude(const Spent& spent, uint32_t recoveries);
 
@@ -64,6 +68,8 @@ class EpochDriver {
  private:
   VirtualTime end_of_replayed(EpochNumber epoch) const;
   std::optional<VirtualTime> next_end(VirtualTime end) const;
+  void send_orders(message::RunEpoch run);
+  void tell_idle(const placement::Team& team, bool has_shifted);
   void add_own_findings(std::span<EpochCosts> all) const;
   double wall_s_of(std::span<const EpochCosts> all);
   void name_slow_disk(const pacing::Diagnosis& diagnosis);

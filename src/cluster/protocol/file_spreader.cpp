@@ -1,5 +1,7 @@
 #include "cluster/protocol/file_spreader.hpp"
 
+#include <algorithm>
+
 namespace slowlight {
 namespace {
 
@@ -39,12 +41,26 @@ void FileSpreader::on_fetched(PartitionId partition, const message::FileFetched&
   serve(file);
 }
 
+void FileSpreader::on_vacated(PartitionId partition) {
+  vacant_.insert(partition);
+  const DiskId id = machines_.at(partition).disk;
+  for (auto& [blob, file] : files_) {
+    Disk& disk = file.disks[id];
+    const auto untold = disk.askers.begin() + (disk.source ? 1 : 0);
+    disk.askers.erase(std::ranges::remove(untold, disk.askers.end(), partition, &Asker::partition).begin(),
+                      disk.askers.end());
+    if (disk.askers.empty()) std::erase(file.waiting, id);
+    on_fetched(partition, {blob, /*has_it=*/false});
+  }
+}
+
 void FileSpreader::serve(File& file) {
   for (; !file.waiting.empty() && !file.free.empty(); file.waiting.pop_front(), file.free.pop_front()) {
     Disk& disk = file.disks.at(file.waiting.front());
     const Source source = disk.source.emplace(file.free.front());
     const Asker& asker = disk.askers.front();
-    send_(asker.partition, {asker.request, source ? machines_[*source].address : kCoordinatorsDisk});
+    send_(asker.partition, {asker.request, source && !vacant_.contains(*source) ? machines_[*source].address
+                                                                                : kCoordinatorsDisk});
   }
 }
 

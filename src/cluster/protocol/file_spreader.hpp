@@ -23,6 +23,7 @@ class FileSpreader {
 
   void on_wanted(PartitionId partition, const message::WantFile& wanted);
   void on_fetched(PartitionId partition, const message::FileFetched& fetched);
+  void on_vacated(PartitionId partition);
 
  private:
   using Source = std::optional<PartitionId>;  // or the coordinator
@@ -47,6 +48,7 @@ class FileSpreader {
   std::vector<MachineInfo> machines_;
   Send send_;
   std::map<BlobId, File> files_;
+  std::set<PartitionId> vacant_;
 };
 
 }  // namespace slowlight

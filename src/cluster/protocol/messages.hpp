@@ -5,9 +5,11 @@
 //   RollCall                     -> stops whatever it ran
 //                                <- Idle, with the checkpoints on its disk
 //   Assign                       -> restores its elements, and connects to its peers
-//                                <- Ready
-//   RunEpoch                     -> runs it; the next is ordered as soon as all have finished
+//                                <- Fetched, and later Ready
+//   RunEpoch, to the team        -> runs it; the next is ordered as soon as all have finished
 //                                <- Finished, and later SegmentStored
+//   SatOut, to the others        -> follows; nobody waits for that
+//                                <- Followed
 //   Keep, to two of the workers  -> stores the epoch's manifest
 //                                <- Kept; the coordinator then commits
 //
@@ -23,6 +25,7 @@
 #include <vector>
 
 #include "base/seconds.hpp"
+#include "cluster/protocol/briefing.hpp"
 #include "cluster/protocol/machine_messages.hpp"
 #include "cluster/protocol/options.hpp"
 #include "cluster/protocol/succession_messages.hpp"
@@ -33,39 +36,6 @@
 #include "supervisor/host_pool.hpp"
 
 namespace slowlight {
-
-// What all the workers of an incarnation are told alike.
-struct Briefing {
-  RunRecord run;  // with the inputs for workers
-  placement::Placement placement;
-  std::vector<std::string> addresses;     // by partition
-  std::vector<uint32_t> threads;          // likewise
-  std::vector<uint32_t> machine_threads;  // likewise: of all the workers on its machine
-  VirtualTime start;
-  VirtualTime committed;  // the end of the history
-  WallOrigin origin;      // for the segments of partition 0
-  Tenancy tenancy;
-  std::string shape;          // of the exchange, if it has been chosen for as many partitions
-  bool parks_bodies = false;  // chosen with it
-
-  void serialize(auto& archive) {
-    archive(run, placement, addresses, threads, machine_threads, start, committed, origin, tenancy, shape);
-    archive(parks_bodies);
-  }
-};
-
-// In place of a worker's address, as the holder of a file.
-inline constexpr const char* kOwnDisk = "";
-inline constexpr const char* kCoordinatorsDisk = "coordinator";
-
-// Where a worker finds some of its elements.
-struct RestoreSource {
-  PartitionId part = 0;
-  std::vector<ElementId> elements;   // ascending
-  std::vector<std::string> holders;  // to try in turn
-
-  void serialize(auto& archive) { archive(part, elements, holders); }
-};
 
 enum class Activity : uint8_t {
   kWorking,
@@ -126,7 +96,18 @@ struct RunEpoch {
   std::optional<CheckpointId> base;           // the newest whole checkpoint, which is kept until the next is
   bool has_one_disk = false;                  // the run's workers, if the epoch ends in a checkpoint
   std::optional<placement::Placement> shift;  // to change to afterwards, among the same workers
-  void serialize(auto& archive) { archive(epoch, order, replay, base, has_one_disk, shift); }
+  bool is_newcomer = false;                   // it only takes part in that, and stores nothing
+  bool is_dated = false;                      // its segment is to have the WallOrigin
+  void serialize(auto& archive) {
+    archive(epoch, order, replay, base, has_one_disk, shift, is_newcomer, is_dated);
+  }
+};
+
+// An epoch has ended, after which this worker sits out. Answered by Followed.
+struct SatOut {
+  VirtualTime end;
+  std::optional<placement::Placement> shifted;  // in which it had no part
+  void serialize(auto& archive) { archive(end, shifted); }
 };
 
 // Store this, and the files that it pins.
@@ -233,6 +214,11 @@ struct Idle {
   void serialize(auto& archive) { archive(inventory); }
 };
 
+// It has its elements of the checkpoint.
+struct Fetched {
+  void serialize(auto&) {}
+};
+
 struct Ready {
   void serialize(auto&) {}
 };
@@ -245,6 +231,11 @@ struct Finished {
   EpochCosts costs;
   double cpu_s = 0;  // since its last report
   void serialize(auto& archive) { archive(epoch, end, ending, failure, costs, cpu_s); }
+};
+
+struct Followed {
+  double cpu_s = 0;  // as in Finished
+  void serialize(auto& archive) { archive(cpu_s); }
 };
 
 // The segment is durable on the worker's disk, unless it is a replay's.
@@ -354,7 +345,7 @@ struct Message {
                message::Claimed, message::Tidy, message::Tidied, message::StandBy, message::Notice,
                message::LacksRoom, message::RoomChecked, message::Prepare, message::Reign, message::Enrol,
                message::Outranked, message::Canvass, message::Vote, message::WhoReigns, message::Gauge,
-               message::Gauged>
+               message::Gauged, message::Fetched, message::SatOut, message::Followed>
       body;
 
   void serialize(auto& archive) { archive(incarnation, body); }

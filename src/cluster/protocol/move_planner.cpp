@@ -20,6 +20,7 @@ constexpr double kShiftSecondsMin = 0.1;
 // time.
 constexpr double kRestMoves = 40;
 constexpr size_t kFarFewer = 4;
+constexpr double kRobbedIfVacant = 1e9;
 // Only a try shows whether a checkpoint can now be stored. The run works this long between two.
 constexpr double kRetrySecondsMin = 2, kWorkPerRetry = 4;
 
@@ -154,7 +155,11 @@ bool MovePlanner::plan(const Epoch& epoch, Recovery recovery) {
   const size_t could_have = std::min<size_t>(workers_wanted(), workers_.usable().size());
   unshared_s_ =
       could_have > assigned ? unshared_s_ + costs.front().wall_s * (1 - 1.0 * assigned / could_have) : 0;
-  if (could_have > assigned && (unshared_s_ >= move_s || checkpoints_.is_due())) {
+  // A vacant partition takes no work from anybody, so it is filled only once nobody else sits out.
+  const size_t occupied = workers_.occupied().size();
+  const bool refills = could_have > occupied && occupied == epoch.team.size();
+  if ((could_have > assigned && unshared_s_ >= move_s) ||
+      ((could_have > assigned || refills) && checkpoints_.is_due())) {
     log_.notify("a worker has joined, and takes its share at the next checkpoint");
     want_move();
     return false;
@@ -237,9 +242,13 @@ bool MovePlanner::plan_remedy(const Epoch& epoch, double move_s, bool may_go_bac
   if (workers_.assigned().size() < workers_wanted()) spares.clear();  // they are about to get work anyway
   Partitioner::Prospects prospects{shift_cost_s(epoch.costs.front()), move_s, {}, chooses_size()};
   for (const WorkerId spare : spares) prospects.spares.push_back(workers_.machine(spare));
-  for (const WorkerId worker : workers_.assigned())
-    prospects.robbed.push_back(workers_.machine(worker).robbed);
+  prospects.robbed.assign(workers_.assigned().size(), kRobbedIfVacant);
+  for (const PartitionId id : workers_.occupied())
+    prospects.robbed[id] = workers_.machine(workers_.assigned()[id]).robbed;
   auto [shares, laggards] = partitioner_.review(epoch.start, epoch.end, epoch.all, prospects);
+  const auto is_vacant = std::bind_front(&RunWorkers::is_vacant, &workers_);
+  if (shares && std::ranges::any_of(shares->team(), is_vacant)) shares.reset();
+  std::erase_if(laggards, [&](const placement::Laggard& laggard) { return is_vacant(laggard.partition); });
   laggard_ = laggards.empty() ? std::nullopt : std::optional(workers_.assigned()[laggards.front().partition]);
 
   for (size_t at = 0; at < laggards.size(); ++at) {

@@ -8,19 +8,6 @@ namespace {
 // All the others wait whenever one loses a core, so that costs far more than its own time.
 constexpr double kMeritPerRobbed = 10;
 
-// For each machine, the next one round the ring that differs from it.
-std::vector<std::optional<PartitionId>> next_different(const std::vector<MachineInfo>& machines,
-                                                       const auto& differ) {
-  const size_t count = machines.size();
-  std::vector<std::optional<PartitionId>> next(count);
-  for (size_t step = 2 * count; step-- > 0;) {
-    const size_t at = step % count;
-    const size_t after = (at + 1) % count;
-    next[at] = differ(machines[at], machines[after]) ? PartitionId(after) : next[after];
-  }
-  return next;
-}
-
 bool holds_part(const RunWorkers::Member& member, PartitionId part) {
   if (!member.inventory || member.inventory->empty()) return false;
   return std::ranges::count(member.inventory->rbegin()->second, part) > 0;
@@ -195,7 +182,9 @@ bool RunWorkers::all_answered() const {
 
 bool RunWorkers::is_deadlocked() const {
   const auto any_is = [this](Activity activity) {
-    return std::ranges::any_of(assigned_, [&](WorkerId id) { return members_.at(id).activity == activity; });
+    return std::ranges::any_of(members_, [&](const auto& entry) {
+      return entry.second.partition && entry.second.activity == activity;
+    });
   };
   return !any_is(Activity::kWorking) && any_is(Activity::kWaiting);
 }
@@ -308,20 +297,35 @@ void RunWorkers::assign(uint32_t wanted, std::optional<PartitionId> suspect, uin
     member.is_passed_over = false;
   }
   assigned_.clear();
-  std::vector<MachineInfo>& machines = assigned_machines_;
-  machines.clear();
+  assigned_machines_.clear();
   for (const auto& id : chosen) {
     members_.at(*id).partition = PartitionId(assigned_.size());
     assigned_.push_back(*id);
-    machines.push_back(machine(*id));
+    assigned_machines_.push_back(machine(*id));
   }
-  const auto other_machine =
-      next_different(machines, [](auto& a, auto& b) { return a.boot_id != b.boot_id; });
-  neighbours_ = next_different(machines, [](auto& a, auto& b) { return a.disk != b.disk; });
-  for (PartitionId partition = 0; partition < chosen.size(); ++partition) {
-    const auto far = other_machine[partition];
-    if (far && machines[*far].disk != machines[partition].disk) neighbours_[partition] = far;
+}
+
+bool RunWorkers::is_vacant(PartitionId partition) const {
+  const auto member = members_.find(assigned_.at(partition));
+  return member == members_.end() || !member->second.partition;
+}
+
+std::vector<PartitionId> RunWorkers::occupied() const {
+  std::vector<PartitionId> partitions;
+  for (PartitionId partition = 0; partition < assigned_.size(); ++partition) {
+    if (!is_vacant(partition)) partitions.push_back(partition);
   }
+  return partitions;
+}
+
+std::set<PartitionId> RunWorkers::keepers() const {
+  const std::vector<PartitionId> all = occupied();
+  const MachineInfo& first = assigned_machines_[all.front()];
+  const auto distance = [&](PartitionId partition) {
+    const MachineInfo& other = assigned_machines_[partition];
+    return other.disk == first.disk ? 0 : other.boot_id == first.boot_id ? 1 : 2;
+  };
+  return {all.front(), *std::ranges::max_element(all, {}, distance)};
 }
 
 std::set<WorkerId> RunWorkers::one_for_each_disk() const {

@@ -146,15 +146,17 @@ class RunWorkers {
   void assign(uint32_t wanted, std::optional<PartitionId> suspect = {}, uint64_t lot = 0);
   const std::vector<WorkerId>& assigned() const { return assigned_; }
 
+  // The worker of a partition that sits out may be lost with no new incarnation. If it is still a member, it
+  // is then a spare. The partition stays vacant, though assigned() still names that worker.
+  void vacate(WorkerId id) { members_.at(id).partition.reset(); }
+  bool is_vacant(PartitionId partition) const;
+  std::vector<PartitionId> occupied() const;
+
   // As they were when assigned, whether or not they are still here.
   const std::vector<MachineInfo>& assigned_machines() const { return assigned_machines_; }
 
-  // The partition whose worker should hold a second copy of this one's files: on another machine if possible,
-  // or else on another disk.
-  std::optional<PartitionId> neighbour(PartitionId partition) const { return neighbours_.at(partition); }
-
-  // The partitions whose workers hold the manifests.
-  std::set<PartitionId> keepers() const { return {0, neighbour(0).value_or(0)}; }
+  // The partitions whose workers hold the manifests: on two machines if possible, or else on two disks.
+  std::set<PartitionId> keepers() const;
 
   // One worker for each disk.
   std::set<WorkerId> one_for_each_disk() const;
@@ -191,7 +193,6 @@ class RunWorkers {
   WallDuration now_{};
   std::vector<WorkerId> assigned_;  // by partition
   std::vector<MachineInfo> assigned_machines_;
-  std::vector<std::optional<PartitionId>> neighbours_;
 };
 
 }  // namespace slowlight

@@ -1,6 +1,5 @@
 #include "cluster/protocol/worker.hpp"
 
-#include "base/model.hpp"
 #include "base/room_wait.hpp"
 #include "cluster/store/stored.hpp"
 #include "results/measurements.hpp"
@@ -243,6 +242,7 @@ void Worker::on(message::Assign& assign) {
     });
   };
   in_background(JobQueue::kBulk, std::move(restore), [this, fetched] {
+    reply(message::Fetched{});
     const std::weak_ptr checkpoint = *fetched;
     session_->start(std::move(*fetched), unless_stopped([this, checkpoint] {
                       if (const auto kept = checkpoint.lock()) kept->free_unpacked_pages();
@@ -270,14 +270,19 @@ void Worker::on(message::RunEpoch& run) {
       run.order, pages, result, unless_stopped([this, run, result] {
         reply(message::Finished{run.epoch, result->segment.end, result->ending, result->failure,
                                 result->costs, session_->take_cpu_seconds()});
-        store_results(run, result);
+        if (!run.is_newcomer) store_results(run, result);
       }));
+}
+
+void Worker::on(message::SatOut& sat_out) {
+  session_->sit_out(sat_out.end, std::move(sat_out.shifted),
+                    unless_stopped([this] { reply(message::Followed{session_->take_cpu_seconds()}); }));
 }
 
 void Worker::store_results(const message::RunEpoch& run, const std::shared_ptr<EpochResult>& result) {
   auto stored = std::make_shared<message::SegmentStored>(message::SegmentStored{run.epoch});
   const bool to_commit = !run.replay && result->ending != Ending::kGuestFailed;
-  if (partition_ == 0) add_measurement(result->segment, briefing_->origin);
+  if (run.is_dated) add_measurement(result->segment, briefing_->origin);
   auto store = [this, stored, result, to_commit, has_shifted = result->costs.move_s > 0,
                 network = session_->extent(), name = folder_.segment(run.epoch, incarnation_, partition_)] {
     stored->balance = books_.close(result->segment, network);
@@ -313,56 +318,6 @@ void Worker::store_part_by(CheckpointId checkpoint, PartitionId part, std::funct
                                   result.error ? describe(result.error) : "",
                                   result.error ? classify(result.error).peer : ""});
       });
-}
-
-void Worker::on(message::CopyPart& copy) {
-  store_part_by(copy.checkpoint, copy.part,
-                [this, holder = copy.holder, name = PartName{folder_, copy.checkpoint, copy.part}] {
-                  copy_part(*machine_.reach(holder, stopping_), state_, name);
-                });
-}
-
-void Worker::on(message::Keep& keep) {
-  const EpochNumber epoch = keep.manifest.epoch;
-  auto store = [this, keep = std::move(keep), folder = folder_] {
-    session_->keep_files(keep.earlier);
-    session_->keep_files(keep.manifest.pins);
-    if (!keep.record.empty()) keep_record(state_, folder, keep.record);
-    keep_manifests(state_, folder, std::array{ManifestCopy{keep.manifest, kModel}});
-  };
-  in_background(JobQueue::kFiles, std::move(store), [this, epoch] { reply(message::Kept{epoch}); });
-}
-
-void Worker::on(message::ListHoldings& list) {
-  auto holdings = std::make_shared<message::Holdings>();
-  in_background(
-      JobQueue::kCopies,
-      [this, holdings, list, folder = folder_] {
-        *holdings = list.checks ? check_holdings(state_, folder, stopping_) : list_holdings(state_, folder);
-      },
-      [this, holdings] { reply(std::move(*holdings)); });
-}
-
-void Worker::on(message::Hold& hold) {
-  auto store = [this, hold = std::move(hold), folder = folder_] {
-    session_->keep_files(hold.pins);
-    if (!hold.record.empty()) keep_record(state_, folder, hold.record);
-    for (const auto& [id, partition, bytes] : hold.segments)
-      keep_segment(state_, folder.segment(id.epoch, id.incarnation, partition), bytes);
-    keep_manifests(state_, folder, hold.manifests);
-  };
-  in_background(JobQueue::kCopies, std::move(store), [this] { reply(message::Held{}); });
-}
-
-// What cannot be removed now is tried again at the next checkpoint.
-void Worker::on(message::Prune& prune) {
-  forget_fetched();
-  executor_.run(
-      JobQueue::kBulk,
-      [this, prune, folder = RunFolder(prune.run)] {
-        prune_checkpoints(state_, folder, prune.newest, prune.kept);
-      },
-      [](const JobResult&) {});
 }
 
 void Worker::on(message::Probe& probe) {

@@ -33,6 +33,9 @@ class Session {
                          Done done) = 0;
   // Before run_epoch(): that epoch is to end in a shift. EpochCosts::move_s then tells whether it did.
   virtual void expect_shift(placement::Placement placement) = 0;
+  // In place of an epoch, or after the one in which it left the team: see message::SatOut. Further calls need
+  // not wait for `done`.
+  virtual void sit_out(VirtualTime end, std::optional<placement::Placement> shifted, Done done) = 0;
   virtual void on_answer(message::FileAnswer answer) = 0;
 
   // Between two epochs.
@@ -118,6 +121,7 @@ class Worker {
   void on(message::Prepare& prepare);
   void on(message::Assign& assign);
   void on(message::RunEpoch& run);
+  void on(message::SatOut& sat_out);
   void on(message::Keep& keep);
   void on(message::ListHoldings& list);
   void on(message::Hold& hold);

@@ -74,8 +74,8 @@ std::string describe_progress(const Coordinator& coordinator, const Experiment& 
     return fmt::format("waiting for workers: {} of {}", workers.members().size(), workers_wanted);
   }
   if (coordinator.phase() == Phase::kSuspecting) return "frozen at " + committed;
-  for (const WorkerId worker : workers.assigned()) {
-    if (pool.silence(worker) > 1s)
+  for (const auto& [worker, member] : workers.members()) {
+    if (member.partition && pool.silence(worker) > 1s)
       return fmt::format("frozen at {}: {} is silent", committed, workers.name(worker));
   }
   if (coordinator.phase() == Phase::kStarting) return "starting the hosts";

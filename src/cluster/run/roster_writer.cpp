@@ -16,9 +16,15 @@ void RosterWriter::update(const Coordinator& coordinator, const std::string& hin
   if (phase == Phase::kGathering) roster.state = "frozen";
   if (!coordinator.has_run()) roster.state = "starting";
   if (coordinator.is_recovering()) roster.state = "recovering";
+  for (PartitionId id = 0; id < workers.assigned().size(); ++id) {
+    if (coordinator.assignment().plays(id)) continue;
+    roster.idle.push_back(id);
+    if (phase == Phase::kRunning && workers.is_vacant(id)) roster.vacant.push_back(id);
+  }
   const auto key =
       std::tuple(coordinator.incarnation(),
-                 fmt::format("{}{}{}", roster.state, phase == Phase::kGathering, roster.hindrance),
+                 fmt::format("{}{}{}{}/{}", roster.state, phase == Phase::kGathering, roster.hindrance,
+                             fmt::join(roster.idle, " "), roster.vacant.size()),
                  workers.members().size());
   if (std::exchange(written_, key) == key) return;
   roster.incarnation = coordinator.assignment().incarnation();

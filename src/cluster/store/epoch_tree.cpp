@@ -158,7 +158,9 @@ const EpochTree::Attempt* EpochTree::original_of(const Manifest& replacement) co
 std::vector<PartitionId> EpochTree::lacking_parts(const Manifest& manifest) const {
   std::vector<PartitionId> lacking;
   for (PartitionId part = 0; part < manifest.segments.size(); ++part) {
-    if (!segment_holders_.contains({{manifest.epoch, manifest.incarnation}, part})) lacking.push_back(part);
+    if (manifest.segments[part].bytes > 0 &&
+        !segment_holders_.contains({{manifest.epoch, manifest.incarnation}, part}))
+      lacking.push_back(part);
   }
   if (!lacking.empty() && is_in_ledger(segments_file(manifest))) {
     const auto sound = load_some_segments(ledger_, manifest, {lacking.begin(), lacking.end()});

@@ -197,7 +197,7 @@ std::string manifest_file(EpochNumber epoch) { return fmt::format("{:06}.manifes
 std::optional<VirtualTime> start_of(ReadableDisk& ledger, const Manifest& manifest) try {
   if (manifest.seams) return manifest.seams->start.time;
   const auto segments = load_segments(ledger, manifest);
-  return segments ? std::optional(earlier::unpack_any_segment(segments->front()).start) : std::nullopt;
+  return segments ? std::optional(merge_packed(*segments).start) : std::nullopt;
 } catch (const Error&) {
   return std::nullopt;
 }
@@ -306,9 +306,10 @@ std::optional<History> load_history(ReadableDisk& ledger) {
 }
 
 std::optional<std::chrono::system_clock::time_point> date_of(ReadableDisk& ledger, const Manifest& manifest) {
-  const auto first = load_some_segments(ledger, manifest, {0});
+  const auto dated = std::ranges::find_if(manifest.segments, &SegmentRef::bytes);
+  const auto first = load_some_segments(ledger, manifest, {PartitionId(dated - manifest.segments.begin())});
   if (first.empty()) return std::nullopt;
-  const auto origins = measurements_of<WallOrigin>(earlier::unpack_any_segment(first.at(0)));
+  const auto origins = measurements_of<WallOrigin>(earlier::unpack_any_segment(first.begin()->second));
   if (origins.empty()) return std::nullopt;
   return origins.front().time + from_seconds(manifest.spent.wall_s);
 }

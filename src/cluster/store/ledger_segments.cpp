@@ -107,9 +107,11 @@ Segment merge_packed(std::span<const Bytes> segments) {
   constexpr size_t kBytesPerThread = 256 << 10;
   size_t bytes = 0;
   for (const Bytes& segment : segments) bytes += segment.size();
-  std::vector<Segment> parts(segments.size());
+  std::vector<ByteView> packed(segments.begin(), segments.end());
+  std::erase(packed, "");
+  std::vector<Segment> parts(packed.size());
   side_by_side(
-      parts.size(), [&](size_t part) { parts[part] = earlier::unpack_any_segment(segments[part]); },
+      parts.size(), [&](size_t part) { parts[part] = earlier::unpack_any_segment(packed[part]); },
       std::min(bytes / kBytesPerThread, busy_threads()));
   Segment epoch = merge_segments(std::move(parts));
   earlier::restate_stalls(epoch);

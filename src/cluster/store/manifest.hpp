@@ -65,6 +65,7 @@ struct Checkpoint {
   void serialize(auto& archive) { archive(id, parts); }
 };
 
+// It has no bytes if the partition sat out.
 struct SegmentRef {
   using Plain = void;
   uint64_t bytes = 0;

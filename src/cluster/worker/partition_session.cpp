@@ -144,13 +144,14 @@ void PartitionSession::run_epoch(const EpochOrder& order, PageStore* pages,
                                  std::shared_ptr<EpochResult> result, Done done) {
   const PartitionPlan& plan = run_->plan();
   const bool has_time = order.dilation > 0 && order.dilation == plan.experiment.dilation;
-  if (plan.has_warm_cores && !has_time && (!plan.sits_out() || shift_))
+  if (plan.has_warm_cores && !has_time)
     surroundings_.warmer.keep_for(from_seconds(order.wall_budget_s) + kWarmBeyondBudget);
   on_run(
       [this, order, pages, result = std::move(result), shift = std::exchange(shift_, std::nullopt)] {
         *result = shift ? run_and_shift(order, pages, *shift) : run_->run_epoch(order, pages);
-        // What was committed since the last checkpoint is compared when a recovery runs it again.
-        const bool reads_all = order.checkpoint || result->ending != Ending::kNone;
+        // What was committed since the last checkpoint is compared when a recovery runs it again. One that
+        // has left the team has no part in the next.
+        const bool reads_all = order.checkpoint || result->ending != Ending::kNone || run_->plan().sits_out();
         files_->check(reads_all, briefing_.threads.at(self_));
         if (const Traffic* traffic = surroundings_.inputs.traffic(); traffic && reads_all)
           traffic->check(briefing_.threads.at(self_));
@@ -164,6 +165,11 @@ void PartitionSession::run_epoch(const EpochOrder& order, PageStore* pages,
          [done = std::move(done)](const std::exception_ptr& error) {
            if (error) done(error);
          });
+}
+
+void PartitionSession::sit_out(VirtualTime end, std::optional<placement::Placement> shifted, Done done) {
+  on_run([this, end, shifted = std::move(shifted)] { run_->follow(end, shifted ? &*shifted : nullptr); },
+         std::move(done));
 }
 
 // The flows of the hosts to come are drawn beside the epoch.

@@ -38,6 +38,7 @@ class PartitionSession final : public Session {
   void run_epoch(const EpochOrder& order, PageStore* pages, std::shared_ptr<EpochResult> result,
                  Done done) override;
   void expect_shift(placement::Placement placement) override { shift_ = std::move(placement); }
+  void sit_out(VirtualTime end, std::optional<placement::Placement> shifted, Done done) override;
   NetworkExtent extent() const override;
   void on_answer(message::FileAnswer answer) override;
   std::pair<Activity, uint64_t> activity() const override;

@@ -167,9 +167,12 @@ def test_a_robbed_machine_sits_out_and_is_taken_back_with_no_restore(lab):
     assert "2 of the 3 workers start" in events(output) and "restoring" not in events(output)
 
 
-def test_a_machine_that_sits_out_and_has_a_slow_disk_is_left_out(lab):
+def test_a_keeper_that_sits_out_and_has_a_slow_disk_is_left_out(lab):
+    """Only the first two workers store anything of an epoch that they sit out."""
     output, pids = start_with_a_bench(lab, 3)
-    idle = max({0, 1, 2} - while_alive(output, lambda: team(output)))
+    idle = min(while_alive(output, lambda: team(output)))
+    with robbed(pids[idle]):
+        while_alive(output, lambda: idle not in (team(output) or {idle}))
     with subprocess.Popen(["strace", "-fqq", "-o", "/dev/null", "-p", str(pids[idle]), "-e", "trace=fsync",
                            "-e", "inject=fsync:delay_enter=200ms"]) as slowing:
         try:

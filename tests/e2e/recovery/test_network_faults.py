@@ -1,6 +1,5 @@
 """Connections are reset and cut under load, and the results equal the undisturbed run's."""
 import os
-import re
 import shutil
 import subprocess
 import time
@@ -110,15 +109,7 @@ def test_packets_are_lost_one_way_between_workers(expected, lab, firewall, direc
 def test_workers_take_their_share_again_when_a_cut_heals(expected, lab, firewall):
     output = start_with_known_ports(lab, *TIMEOUT, dilation=3000)
     firewall("tcp dport { 7001, 7002 }")
-
-    def team_at_work():
-        """One of the two may stay at work, by links that it dials. The firewall keeps `status` from it."""
-        now = status(output)
-        is_unasked = re.fullmatch(r"no answer from worker \d \(127.0.0.1:700[12], pid \d+\)",
-                                  now.get("reason") or "")
-        return (now["state"] == "running" or is_unasked) and now["recoveries"] >= 1 and now["partitions"]
-
-    assert len(while_alive(output, team_at_work)) < 4
+    assert len(await_progress(output, 0, recoveries=1)) < 4
     firewall()
     assert_whole(output, expected)
     assert "reach each other again" in events(output) and output.summary["partitions"] == 4
