@@ -23,7 +23,7 @@ class SocketCarrier final : public Carrier {
   void seek(PartitionId peer) override;
   void depend_on(std::vector<PartitionId> peers) override { door_.depend_on(std::move(peers)); }
   void send(PartitionId to, Frame frame) override;
-  void miss(PartitionId peer) override { paths_.miss(peer); }
+  void miss(PartitionId peer, PartitionId third) override { paths_.miss(peer, third); }
   Bytes spare(PartitionId to, size_t bytes) override;
   size_t unsent_bytes(PartitionId to) const override { return peers_[to].unsent_bytes; }
   bool has_sent_prompt_frames() const override { return prompt_frames_unsent_ == 0; }
