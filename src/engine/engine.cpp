@@ -53,7 +53,7 @@ void Engine::advance(VirtualTime cap, VirtualTime floor, const Imports& imports)
   do {
     find_entries(floor);
     if (holds_hosts_) hold_hosts();
-    partition_->horizons->begin(cap, entries_, goal_ < kNever);
+    partition_->horizons->begin(cap, entries_);
   } while (!assigner_->run(cap));
   progress_.clear();
 }
@@ -147,7 +147,7 @@ void Engine::find_entries(VirtualTime floor) {
   } else {
     for (const Grouping::Feed& feed : grouping.feeds()) {
       entries_[feed.to] =
-          std::min({entries_[feed.to], std::max(floor, remote_progress_[feed.from]) + feed.delay, goal_});
+          std::min(entries_[feed.to], std::max(floor, remote_progress_[feed.from]) + feed.delay);
     }
   }
 }

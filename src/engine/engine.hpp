@@ -110,9 +110,6 @@ class Engine {
   // `time` + Layout::delay(). Only grows.
   void set_remote_progress(ElementId remote, VirtualTime time);
 
-  // From now on, packets from other partitions count as safe only before this time, whatever was promised.
-  void set_goal(VirtualTime goal) { goal_ = goal; }
-
   // That promise for a local element, as the last advance() left it, given that the exports are sent first.
   // It goes beyond the cap where the element's inputs allow.
   VirtualTime progress(ElementId local) const;
@@ -180,8 +177,7 @@ class Engine {
   IdTable<ElementId, VirtualTime> remote_progress_;           // empty until one is set
   std::vector<VirtualTime> entries_;                          // by group, for the horizon tracker
   mutable std::vector<std::optional<VirtualTime>> progress_;  // by group, once asked for
-  VirtualTime goal_ = kNever;
-  std::unique_ptr<HeadStart> head_start_;  // null until one is wanted
+  std::unique_ptr<HeadStart> head_start_;                     // null until one is wanted
   bool holds_hosts_ = false, gives_head_starts_ = false;
 };
 

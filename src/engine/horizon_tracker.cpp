@@ -15,7 +15,7 @@ HorizonTracker::HorizonTracker(const Grouping& grouping, std::span<VirtualTime> 
       horizons_(entries_.size()),
       states_(entries_.size(), kIdle) {}
 
-void HorizonTracker::begin(VirtualTime cap, std::span<const VirtualTime> entries, bool is_slice) {
+void HorizonTracker::begin(VirtualTime cap, std::span<const VirtualTime> entries) {
   cap_ = cap;
   std::ranges::fill(entries_, kNever);
   std::ranges::fill(horizons_, kTimeZero - Grouping::kUnreachable);
@@ -30,7 +30,7 @@ void HorizonTracker::begin(VirtualTime cap, std::span<const VirtualTime> entries
     if (unit.has_hosts) end = std::min(end, limits_[id]);
     sum_up(id++);
   }
-  steps_.end_at(end, is_slice);
+  steps_.end_at(end);
   for (UnitId unit = 0; unit < states_.size(); ++unit) review(unit);
 }
 

@@ -30,8 +30,8 @@ class HorizonTracker {
   // ---- At rest.
 
   // Nothing will run at or after `cap`. `entries` has, by group, the earliest time at which a packet from
-  // another partition may still come to it. For `is_slice`, see Steps::end_at().
-  void begin(VirtualTime cap, std::span<const VirtualTime> entries, bool is_slice = false);
+  // another partition may still come to it.
+  void begin(VirtualTime cap, std::span<const VirtualTime> entries);
 
   // ---- Until nothing is ready and nothing runs.
 

@@ -56,8 +56,7 @@ Steps::Steps(const Grouping& grouping) : by_unit_(grouping.units().size()) {
 
 VirtualTime Steps::goal(UnitId unit, VirtualTime due) const {
   const Step& step = by_unit_[unit];
-  const Duration shift = is_slice_ && step.stops ? Duration{} : step.shift;
-  const Duration into_step = (due - origin_ - shift) % step.length;
+  const Duration into_step = (due - origin_ - step.shift) % step.length;
   return due + std::min(into_step < Duration{} ? -into_step : step.length - into_step, step.move_min);
 }
 

@@ -20,11 +20,7 @@ class Steps {
   explicit Steps(const Grouping& grouping);
 
   // Makes the hosts' steps, or their halves, end at `end`. No step is then split by the end of a window.
-  // In a slice, which is no longer than a step, the halves go together, so that each unit runs once.
-  void end_at(VirtualTime end, bool is_slice) {
-    origin_ = end_ = end;
-    is_slice_ = is_slice;
-  }
+  void end_at(VirtualTime end) { origin_ = end_ = end; }
 
   // Moves the window's end, and keeps the steps.
   void extend(VirtualTime end) { end_ = end; }
@@ -53,7 +49,7 @@ class Steps {
 
   std::vector<Step> by_unit_;
   Duration short_step_{};
-  bool has_halves_ = false, is_slice_ = false;
+  bool has_halves_ = false;
   VirtualTime origin_;
   VirtualTime end_;
 };

@@ -34,9 +34,6 @@ struct Placement {
   // For its stride.
   bool needs_whole_pods() const { return cut == Cut::kPods && stride > 2 * lookahead.value_or(stride); }
 
-  // Whether a window can be cut in two slices (sync/window/slicer.hpp): not where a census limits it.
-  bool can_work_ahead(const Layout& layout) const { return needs_whole_pods() && !layout.whole_tors(); }
-
   // Both ascending.
   std::vector<ElementId> elements_of(PartitionId partition) const;
   std::vector<HostId> hosts_of(PartitionId partition, uint32_t hosts) const;

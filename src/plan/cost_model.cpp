@@ -59,7 +59,7 @@ double strangers_of(const Partitioning& shape) {
 double loaded_exchange_s(const Sample& sample) { return std::max(sample.exchange_s, sample.latency_s / 2); }
 
 pacing::Size size_of(const Partitioning& shape, double threads) {
-  return {shape.machines, threads * shape.machines, shape.window_s(), shape.imbalance, shape.can_work_ahead};
+  return {shape.machines, threads * shape.machines, shape.window_s(), shape.imbalance};
 }
 
 pacing::Pace pace_of(const Sample& sample, const Partitioning& shape) {
@@ -67,9 +67,8 @@ pacing::Pace pace_of(const Sample& sample, const Partitioning& shape) {
   const double busiest_s = std::min(sample.compute_s * shape.imbalance, sample.critical_s);
   if (sample.machines == 1) return {busiest_s * windows};
   const double exchange_s = loaded_exchange_s(sample), latency_s = std::min(sample.latency_s, exchange_s);
-  const pacing::Pace pace{busiest_s * windows, (sample.critical_s - busiest_s) * windows, latency_s * windows,
-                          (exchange_s - latency_s) * windows};
-  return sample.worked_ahead ? pace.without_working_ahead(sample.latency_s * windows) : pace;
+  return {busiest_s * windows, (sample.critical_s - busiest_s) * windows, latency_s * windows,
+          (exchange_s - latency_s) * windows};
 }
 
 // Exact for any power law.
@@ -190,7 +189,6 @@ WindowCost CostModel::window(const Partitioning& shape, double threads,
     pace.bandwidth =
         cost_of(best_terms(shape.machines, frames, bytes, *other), *other) / window_s - pace.latency;
   }
-  pace = pace.at_best(size);
   return {.compute_s = (pace.compute + pace.chance) * window_s,
           .idle_exchange_s = pace.latency * window_s,
           .load_exchange_s = pace.bandwidth * window_s,

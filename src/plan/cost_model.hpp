@@ -33,7 +33,6 @@ struct Partitioning {
   double stride_s = 0;         // that a busy window gains under this kind of partitioning
   double paused_stride_s = 0;  // and that it gains while cores pause
   double sparseness = 1;       // a window gains this many strides
-  bool can_work_ahead = false;
 
   // Sets that from a sample, and what it was partitioned into.
   void follow(const Sample& sample, const Partitioning& sampled);

@@ -138,8 +138,7 @@ Partitioning partitioning_of(const Experiment& experiment, const Layout& layout,
           placement.imbalance(capacities, loads),
           to_seconds(placement.stride),
           to_seconds(placement.cut == Cut::kPlanes ? placement.stride : placement.lookahead.value_or(0s)),
-          1,
-          placement.can_work_ahead(layout) && machines <= window::kFullMeshUpTo};
+          1};
 }
 
 Plan make_plan(const LoadedExperiment& loaded, Cluster& cluster, const PlanOptions& options,

@@ -69,7 +69,6 @@ Sample mean_window(std::span<const pacing::CostRow> rows) {
     team.insert(partition);
     played += costs.windows;
     latencies.push_back(costs.latency_s);
-    sample.worked_ahead = window::is_working_ahead(costs.shape);
   }
   const double windows = played / team.size();
   sample.stride_s = to_seconds(rows.back().end - rows.front().start) / windows;

@@ -21,7 +21,6 @@ struct Sample {
   double flow_bytes_per_s = 0;  // delivered in a second of virtual time, in all
   double memory_bytes = 0;      // on all machines
   double setup_s = 0;
-  bool worked_ahead = false;
 };
 
 // What whole epochs say, of which some has windows. A machine that sits out counts as one without load.

@@ -9,13 +9,6 @@ namespace {
 
 constexpr WallDuration kBriefSpin = 5ms;
 
-window::Exchange::Spread spread_over(Engine& engine) {
-  if (engine.threads() == 1) return {};
-  return [&engine](size_t count, const auto& job) {
-    engine.parallel_for(count, [&](unsigned, size_t i) { job(i); });
-  };
-}
-
 }  // namespace
 
 ExchangeDriver::ExchangeDriver(const PartitionPlan& plan, PeerLinks& links, unsigned threads,
@@ -47,8 +40,7 @@ window::Share ExchangeDriver::first_round(const window::Share& share) {
   const window::Share total = exchange_.finish();
   if (!plan_.alone() && exchange_.shape_name().empty()) {
     const uint32_t row = placement::grid_row(plan_.topology, plan_.placement.partitions);
-    const std::vector<window::Shape> shapes =
-        window::candidate_shapes(plan_.placement.partitions, row, plan_.can_work_ahead());
+    const std::vector<window::Shape> shapes = window::candidate_shapes(plan_.placement.partitions, row);
     const auto kept = window::nearest_shape(shapes, kept_shape_);
     !kept ? exchange_.tune(shapes, boundary_.targets()) : exchange_.keep(shapes, *kept, kept_parking_);
   }
@@ -75,25 +67,17 @@ Engine::Imports ExchangeDriver::open(const RunningWindow& window, Engine& engine
 
 void ExchangeDriver::end_sending(RunningWindow& window, const Engine& engine) {
   window.earliest_imported = boundary_.earliest_imported();
-  const VirtualTime earliest =
-      std::min(boundary_.end_sending(engine), std::exchange(earliest_in_slices_, kNever));
-  window.own = window::Synchronizer::share(window.own, earliest);
-}
-
-Engine::Imports ExchangeDriver::await_slice(Engine& engine) {
-  exchange_.await_early(boundary_.sources(), [&] { read_bodies(engine); });
-  read_bodies(engine);
-  return boundary_.imports(engine);
-}
-
-void ExchangeDriver::send_slice(Engine& engine) {
-  earliest_in_slices_ = std::min(earliest_in_slices_, boundary_.end_sending(engine));
-  has_sent_slice_ = true;
-  exchange_.post_early(boundary_.targets(), spread_over(engine));
+  window.own = window::Synchronizer::share(window.own, boundary_.end_sending(engine));
 }
 
 void ExchangeDriver::post_round(const RunningWindow& window, Engine& engine) {
-  exchange_.post(window.own, bodies_due(window), spread_over(engine));
+  window::Exchange::Spread spread;
+  if (engine.threads() > 1) {
+    spread = [&](size_t count, const auto& job) {
+      engine.parallel_for(count, [&](unsigned, size_t i) { job(i); });
+    };
+  }
+  exchange_.post(window.own, bodies_due(window), spread);
   exchange_.has_one_step() ? send_parked(engine) : mesh_.needs_attending(true);
 }
 
@@ -116,8 +100,6 @@ void ExchangeDriver::finish_round(RunningWindow& window, Engine& engine,
 }
 
 void ExchangeDriver::end_windows(Engine& engine) {
-  // Slices from before a shift had other sources.
-  if (std::exchange(has_sent_slice_, false)) exchange_.await_early(boundary_.sources());
   mesh_.carrier().keeps_polling(false);
   take_imports(engine);
 }

@@ -71,12 +71,6 @@ class ExchangeDriver {
   // Fills in the window's `total`, and calls `meanwhile` now and then while it waits under causal sync.
   void finish_round(RunningWindow& window, Engine& engine, const std::function<void()>& meanwhile);
 
-  // ---- For an early slice (slicer.hpp), before the window's sending ends or during its round.
-
-  // Waits for the peers' last one, and returns all that has come, which the engine must take as it advances.
-  Engine::Imports await_slice(Engine& engine);
-  void send_slice(Engine& engine);
-
   // Gives the engine what the last round brought. The carrier's prompt frames must leave before any rest.
   void end_windows(Engine& engine);
 
@@ -94,8 +88,6 @@ class ExchangeDriver {
   window::Letters& letters_;
   window::Boundary boundary_;
   bodies::RemoteBodies bodies_;
-  VirtualTime earliest_in_slices_ = kNever;  // of the packets sent early since the last share
-  bool has_sent_slice_ = false;              // in this spell
   std::string kept_shape_;
   bool kept_parking_ = false;
 };

@@ -41,8 +41,6 @@ struct PartitionPlan {
            (placement.cut == Cut::kPlanes || placement.stride > placement.lookahead);
   }
 
-  bool can_work_ahead() const { return is_causal() && !alone() && placement.can_work_ahead(layout); }
-
   const Experiment& experiment;
   const PartitionId partition;  // among all
   std::vector<PartitionId> team;

@@ -84,7 +84,6 @@ class PartitionRun {
   const window::Exchange& exchange() const { return links_->exchange; }
   const FormKeeper* forms() const { return windows_->forms(); }
   uint64_t overlaps() const { return windows_->overlaps(); }
-  uint64_t slices() const { return windows_->slices(); }
 
  private:
   void start_engine(const SavedPartition& saved, VirtualTime start);

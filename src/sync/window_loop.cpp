@@ -32,7 +32,6 @@ WindowLoop::WindowLoop(const PartitionPlan& plan, transport::Carrier& carrier, E
       hosts_(hosts),
       times_(times),
       stride_(plan.skew_bound),
-      slicer_(plan.placement.stride),
       gait_(plan.self == 0 && plan.layout.cut() == Cut::kPlanes && plan.layout.whole_tors()),
       synchronizer_(rules_of(plan, cut), start, first_total()),
       forms_(plan.changes_form() ? std::make_unique<FormKeeper>(plan, driver, engine) : nullptr) {}
@@ -131,28 +130,10 @@ void WindowLoop::close(const RunningWindow& window, EpochResult& result) {
 }
 
 // True if work is left for the round.
-bool WindowLoop::compute(const RunningWindow& window, const window::Slicer::Goals& goals) {
-  Engine::Imports imports = driver_.open(window, engine_);
-  if (goals.first) compute_slice(window, *goals.first, std::exchange(imports, {}));
-  engine_.set_goal(goals.whole);
+bool WindowLoop::compute(const RunningWindow& window) {
+  const Engine::Imports imports = driver_.open(window, engine_);
   engine_.give_head_starts(!gait_.holds_hosts());
   return engine_.advance_border(window.cap, window.floor, imports);
-}
-
-void WindowLoop::compute_slice(const RunningWindow& window, VirtualTime goal,
-                               const Engine::Imports& imports) {
-  engine_.set_goal(goal);
-  engine_.advance(window.cap, window.floor, imports);
-  driver_.send_slice(engine_);
-}
-
-// It keeps to the window's cap, and so to the skew bound.
-void WindowLoop::work_ahead(RunningWindow& window, VirtualTime goal) {
-  const Engine::Imports imports = driver_.await_slice(engine_);
-  const auto start = transport::WallClock::now();
-  compute_slice(window, goal, imports);
-  window.overlap_time += transport::WallClock::now() - start;
-  ++slices_;
 }
 
 void WindowLoop::compute_rest(RunningWindow& window) {
@@ -165,9 +146,7 @@ void WindowLoop::compute_rest(RunningWindow& window) {
 // It is computed, shipped, and ended by a round.
 void WindowLoop::run_window(RunningWindow& window, const pacing::Pacer& pacer, EpochResult& result,
                             const std::function<void()>& add_votes) {
-  const bool is_sliced = plan_.can_work_ahead() && driver_.exchange().works_ahead();
-  const auto goals = is_sliced ? slicer_.open(window.floor) : window::Slicer::Goals{};
-  const bool has_rest = compute(window, goals);
+  const bool has_rest = compute(window);
   note_computed(window);
   add_votes();
   driver_.end_sending(window, engine_);
@@ -178,14 +157,13 @@ void WindowLoop::run_window(RunningWindow& window, const pacing::Pacer& pacer, E
   driver_.post_round(window, engine_);
   note_sent(window, result.costs);
   if (has_rest) compute_rest(window);
-  if (goals.ahead) work_ahead(window, *goals.ahead);
   untold_time_ = window.overlap_time;
   driver_.finish_round(window, engine_, [this] {
     if (forms_) forms_->hear_arrivals();
   });
   if (forms_) forms_->hear_census(window.total.next);
   // None of what has come is earlier than the next window's floor.
-  if (goals.ahead || driver_.has_imports()) times_.next_ns = to_ns(window.total.next);
+  if (driver_.has_imports()) times_.next_ns = to_ns(window.total.next);
   judge_gait(window);
   stride_.on_window(window.total.compute_us * 1us, pacer.is_paced());
   result.costs.critical_s += window.total.compute_us * 1e-6;

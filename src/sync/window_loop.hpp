@@ -9,7 +9,6 @@
 #include "sync/pacing/pacer.hpp"
 #include "sync/pacing/stride.hpp"
 #include "sync/window/gait.hpp"
-#include "sync/window/slicer.hpp"
 
 namespace slowlight {
 
@@ -32,7 +31,6 @@ class WindowLoop {
   // The windows so far that were partly computed during their rounds.
   uint64_t overlaps() const { return overlaps_; }
   // And those during whose rounds the next was begun.
-  uint64_t slices() const { return slices_; }
 
   // All partitions at once, after an epoch that ends in a checkpoint.
   void join_switches();
@@ -51,10 +49,8 @@ class WindowLoop {
 
   // The steps of a window. The first waits for its wall time, and publishes its cap.
   std::optional<RunningWindow> open(const pacing::Pacer& pacer, EpochCosts& costs);
-  bool compute(const RunningWindow& window, const window::Slicer::Goals& goals);
+  bool compute(const RunningWindow& window);
   void compute_rest(RunningWindow& window);
-  void compute_slice(const RunningWindow& window, VirtualTime goal, const Engine::Imports& imports);
-  void work_ahead(RunningWindow& window, VirtualTime goal);
   void note_computed(RunningWindow& window) const;
   void judge_gait(const RunningWindow& window);
   void note_sent(const RunningWindow& window, EpochCosts& costs);
@@ -78,12 +74,11 @@ class WindowLoop {
   const supervisor::HostPool& hosts_;
   PublishedTimes& times_;
   pacing::Stride stride_;
-  window::Slicer slicer_;
   window::Gait gait_;
   VirtualTime next_ = kNever;                     // as published when the last window had ended
   transport::WallClock::duration untold_time_{};  // computed since the last share, so it counts in the next
   transport::WallClock::time_point first_opened_at_;  // of the epoch's windows
-  uint64_t overlaps_ = 0, slices_ = 0;
+  uint64_t overlaps_ = 0;
   std::optional<SkewRecord> skew_;          // of the epoch that has been begun
   uint64_t windows_ = 0, next_timing_ = 0;  // of an empty round, after so many windows
   double latency_s_ = 0;

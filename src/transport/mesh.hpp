@@ -36,7 +36,6 @@ enum class RecordKind : uint8_t {
   kLetter,
   kBody,
   kBodyNews,
-  kEarlyMark,
   kCount
 };
 

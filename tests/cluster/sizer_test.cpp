@@ -72,7 +72,7 @@ Played play(const Laws& laws, uint32_t count, double virtual_s, bool chooses = t
     const auto choice = sizer.observe(
         from_seconds(length_s), costs,
         {machines, from_seconds(virtual_s - done_s), laws.move_s, std::bind_front(&Laws::stride, &laws),
-         [](uint32_t) { return false; }, [&](uint32_t some) { return some >= laws.fewest; }});
+         [&](uint32_t some) { return some >= laws.fewest; }});
     if (!choice || !chooses) continue;
     played.sizes.push_back(choice->size);
     played.wall_s += laws.move_s;

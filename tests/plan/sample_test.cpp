@@ -12,7 +12,6 @@ TEST(Sample, machines_that_sit_out_make_no_window_longer_and_no_exchange_shorter
   member.exchange_s = 0.5;
   member.latency_s = 1e-3;
   member.windows = 100;
-  member.shape = "all-to-all-ahead";
   const std::vector<EpochCosts> costs = {{}, member, member, {}, {}};
   const Sample sample = mean_window(pacing::parse_cost_table(
       std::string(pacing::kCostTableHeader) + pacing::cost_rows(0, kTimeZero, kTimeZero + 1200us, costs)));
@@ -22,7 +21,6 @@ TEST(Sample, machines_that_sit_out_make_no_window_longer_and_no_exchange_shorter
   EXPECT_DOUBLE_EQ(sample.critical_s, 3e-3);
   EXPECT_DOUBLE_EQ(sample.exchange_s, 4e-3);
   EXPECT_DOUBLE_EQ(sample.latency_s, 1e-3);
-  EXPECT_TRUE(sample.worked_ahead);
 }
 
 }  // namespace

@@ -36,14 +36,14 @@ struct Outcome {
   std::set<std::string> seen;
 };
 
-// With kAlways a run is causal, and starts in the shape that works ahead wherever it can.
-enum class Slices : uint8_t { kNever, kAlways };
+// With kLong a run is causal, and a round gains several links, as between whole pods.
+enum class Strides : uint8_t { kAny, kLong };
 
 // `seed` fixes all that must not matter: the sync mode, placements, epochs, pacing, restores and the network.
 class Simulation {
  public:
-  Simulation(const Scenario& scenario, uint64_t seed, Bug bug, Slices slices = Slices::kNever)
-      : works_ahead_(slices == Slices::kAlways),
+  Simulation(const Scenario& scenario, uint64_t seed, Bug bug, Strides strides = Strides::kAny)
+      : has_long_strides_(strides == Strides::kLong),
         random_(seed),
         shifts_(mix(seed, 1)),
         teams_(mix(seed, 2)),
@@ -62,7 +62,7 @@ class Simulation {
 
  private:
   Experiment with_any_sync(Experiment experiment) {
-    if (random_.below(3) == 0 || works_ahead_) experiment.sync = SyncMode::kCausal;
+    if (random_.below(3) == 0 || has_long_strides_) experiment.sync = SyncMode::kCausal;
     return experiment;
   }
 
@@ -91,7 +91,7 @@ class Simulation {
       }
     }
     placement.stride = 2 * placement.lookahead.value();  // so that switches are split wherever they lie
-    if (works_ahead_) placement.stride *= 2 + random.below(3);
+    if (has_long_strides_) placement.stride *= 2 + random.below(3);
     return placement;
   }
 
@@ -130,10 +130,8 @@ class Simulation {
     for (PageStore*& store : stores) store = &pages_.new_store();
     for (PublishedTimes& each : times) each.clock_ns = each.next_ns = to_ns(now_);
     Duration bound = placement::skew_bound(experiment_, layout_.topology(), placement);
-    const std::string kept_shape = works_ahead_ ? window::Shape{window::Shape::Kind::kAhead}.name()
-                                   : checkpoint_.empty()
-                                       ? ""
-                                       : window::candidate_shapes(placement.team().size(), 0).front().name();
+    const std::string kept_shape =
+        checkpoint_.empty() ? "" : window::candidate_shapes(placement.team().size(), 0).front().name();
     const bool kept_parking = placement.partitions % 2 == 0;
     const auto check = [&] {
       if (placement.partitions > 1) check_skew(times, bound);
@@ -150,8 +148,7 @@ class Simulation {
         },
         check);
     PartitionId first = placement.team().front();
-    if (!kept_shape.empty() &&
-        (works_ahead_ ? runs[first]->plan().can_work_ahead() : !runs[first]->plan().alone())) {
+    if (!kept_shape.empty() && !runs[first]->plan().alone()) {
       EXPECT_EQ(runs[first]->exchange().shape_name(), kept_shape);
       EXPECT_EQ(runs[first]->exchange().parks_bodies(), kept_parking);
     }
@@ -216,7 +213,6 @@ class Simulation {
     if (const FormKeeper* forms = runs[first]->forms(); forms != nullptr && forms->changes() > 2)
       outcome_.seen.insert("joined again");
     if (runs[first]->overlaps() > 0) outcome_.seen.insert("overlap");
-    if (runs[first]->slices() > 0) outcome_.seen.insert("ahead");
     add(network.record());
   }
 
@@ -256,7 +252,7 @@ class Simulation {
     if (record.full_connections > 0) outcome_.seen.insert("full connection");
   }
 
-  bool works_ahead_;
+  bool has_long_strides_;
   Random random_, shifts_, teams_, runs_on_;
   Experiment experiment_;
   Layout layout_;
@@ -271,13 +267,13 @@ class Simulation {
 
 // Returns what the schedules went through. A failure names its seed, which replays it.
 inline std::set<std::string> expect_promises_kept(const Scenario& scenario, uint64_t first_seed,
-                                                  uint64_t seeds, Slices slices = Slices::kNever) {
+                                                  uint64_t seeds, Strides strides = Strides::kAny) {
   const Observed expected = simulate_naively(scenario);
   std::set<std::string> seen;
   for (uint64_t seed = first_seed; seed < first_seed + seeds && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {} of\n{}", seed, scenario.text));
     EXPECT_NO_THROW({
-      Outcome outcome = Simulation(scenario, seed, Bug::kNone, slices).run();
+      Outcome outcome = Simulation(scenario, seed, Bug::kNone, strides).run();
       expect_same(expected, std::move(outcome.observed));
       seen.merge(outcome.seen);
     });

@@ -5,15 +5,7 @@
 namespace slowlight::pacing {
 namespace {
 
-constexpr Size kPods{.machines = 16, .threads = 64, .stride = 12, .can_work_ahead = true};
-
-// The rounds of journal/inside-a-round.md, in ms.
-TEST(Pace, working_ahead_is_taken_where_it_was_measured_to_gain) {
-  EXPECT_NEAR((Pace{8.2, 4.3, 2.9}.at_best(kPods).dilation()), 14.7, 0.5);
-  EXPECT_DOUBLE_EQ((Pace{40.1, 34.5, 9}.at_best(kPods).dilation()), 83.6);
-  EXPECT_DOUBLE_EQ((Pace{8.2, 4.3, 2.9}.at_best({.machines = 16}).dilation()), 15.4);
-  EXPECT_DOUBLE_EQ((Pace{10, 0, 50}.at_best(kPods).dilation()), 58);  // a first slice and an exchange
-}
+constexpr Size kPods{.machines = 16, .threads = 64, .stride = 12};
 
 TEST(Pace, a_finer_cut_pays_for_its_shorter_stride) {
   const Pace pods{.compute = 400, .latency = 300};

@@ -208,15 +208,11 @@ bool MovePlanner::plan_size(const Epoch& epoch, double move_s) {
   const auto stride_on = [&](uint32_t size) {
     return partitioner_.stride_on(std::span(machines).first(size));
   };
-  const auto can_work_ahead_on = [&](uint32_t size) {
-    return partitioner_.can_work_ahead_on(std::span(machines).first(size));
-  };
   const auto can_hold = [&](uint32_t size) {
     return partitioner_.can_hold(std::span(machines).first(size), placement::kRoomToEnter);
   };
-  const auto choice =
-      sizer_->observe(end - start, costs,
-                      {machines, settings_.likely_left(end), move_s, stride_on, can_work_ahead_on, can_hold});
+  const auto choice = sizer_->observe(end - start, costs,
+                                      {machines, settings_.likely_left(end), move_s, stride_on, can_hold});
   // No team is as small as one.
   if (!choice || (has_bench && choice->size > 1 && kFarFewer * choice->size > team.size())) return false;
   log_.notify(fmt::format("going on with {} of the {} machines: {}", choice->size,

@@ -81,7 +81,6 @@ class Partitioner {
 
   // The virtual time that an exchange would gain on these machines, in any unit.
   virtual double stride_on(std::span<const MachineInfo> /*machines*/) { return 1; }
-  virtual bool can_work_ahead_on(std::span<const MachineInfo> /*machines*/) { return false; }
 };
 
 // The experiment, and the files that its guests read.

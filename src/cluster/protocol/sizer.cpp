@@ -62,9 +62,7 @@ bool hold(std::span<const MachineInfo> machines, double memory_bytes) {
 Sizer::Sample Sizer::Sample::at_load_of(const Sample& now) const {
   const double ratio = std::max(now.packets, kPacketsMin) / std::max(packets, kPacketsMin);
   Sample scaled = *this;
-  for (pacing::Pace* pace : {&scaled.paces.measured, &scaled.paces.plain}) {
-    for (double* part : {&pace->compute, &pace->chance, &pace->bandwidth}) *part *= ratio;
-  }
+  for (double* part : {&scaled.pace.compute, &scaled.pace.chance, &scaled.pace.bandwidth}) *part *= ratio;
   if (ratio > kLoadRatioMax || ratio < 1 / kLoadRatioMax) scaled.size = 0;
   return scaled;
 }
@@ -105,9 +103,8 @@ Sizer::Forecast Sizer::forecast(uint32_t size, const Sample& now, const Outlook&
     if (std::min(size, nearest.size) > 1) {
       from.stride = outlook.stride_on(std::min<size_t>(nearest.size, outlook.machines.size()));
       to.stride = outlook.stride_on(size);
-      to.can_work_ahead = outlook.can_work_ahead_on(size);
     }
-    dilation = nearest.paces.plain.scaled(from, to).at_best(to).dilation();
+    dilation = nearest.pace.scaled(from, to).dilation();
   }
   const bool is_next_to_lone = size == 1 && nearest.size <= kFewMachines;
   const double doubt = !is_guess ? 0 : is_next_to_lone ? kLoneDoubt : kDoubt / tried_.size();
@@ -151,7 +148,7 @@ std::optional<Sizer::Choice> Sizer::observe(Duration length, std::span<const Epo
   const double virtual_s = to_seconds(length);
   Sample latest{.size = size,
                 .capacity = capacity_of(outlook.machines.first(size)),
-                .paces = pacing::paces_of(costs, virtual_s),
+                .pace = pacing::pace_of(costs, virtual_s),
                 .wall_s = costs.front().wall_s};
   double memory_bytes = 0;
   for (const EpochCosts& part : costs) {

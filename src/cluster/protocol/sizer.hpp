@@ -26,7 +26,6 @@ class Sizer {
     double move_s = 0;                      // what a move between equal sizes costs
     // What an exchange gains on a size from two up. Under causal sync, whole pods make it several times more.
     std::function<double(uint32_t)> stride_on = [](uint32_t) { return 1; };
-    std::function<bool(uint32_t)> can_work_ahead_on = [](uint32_t) { return false; };
     std::function<bool(uint32_t)> can_hold = [](uint32_t) { return true; };
   };
 
@@ -53,11 +52,11 @@ class Sizer {
   struct Sample {
     uint32_t size = 0;
     double capacity = 0;  // of those machines together
-    pacing::Paces paces;
+    pacing::Pace pace;
     double packets = 0;  // in a virtual second
     double wall_s = 0;   // of the epoch itself
 
-    double dilation() const { return paces.measured.dilation(); }
+    double dilation() const { return pace.dilation(); }
     Sample at_load_of(const Sample& now) const;
   };
 

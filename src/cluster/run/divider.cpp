@@ -181,15 +181,12 @@ std::optional<std::string> Divider::advise(std::span<const EpochCosts> costs) {
   return advisor_.observe(costs, causal_strides_);
 }
 
-// Only what follows from the cut.
-pacing::Size Divider::size_of(std::span<const MachineInfo> machines) {
-  const auto [known, is_new] = sizes_.try_emplace(machines.size());
+double Divider::stride_on(std::span<const MachineInfo> machines) {
+  const auto [known, is_new] = strides_.try_emplace(machines.size(), 1);
   if (is_new && experiment_.sync == SyncMode::kCausal) {
     const placement::Placement placed = placement::place(
         layout_, capacities_of(machines), loads_, SyncMode::kCausal, placement::has_moving_load(experiment_));
-    known->second = {
-        .stride = to_seconds(placed.stride),
-        .can_work_ahead = placed.can_work_ahead(layout_) && machines.size() <= window::kFullMeshUpTo};
+    known->second = to_seconds(placed.stride);
   }
   return known->second;
 }

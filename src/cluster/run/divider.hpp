@@ -43,10 +43,7 @@ class Divider final : public Partitioner {
   // At most once, if causal sync would be much faster.
   std::optional<std::string> advise(std::span<const EpochCosts> costs) override;
 
-  double stride_on(std::span<const MachineInfo> machines) override { return size_of(machines).stride; }
-  bool can_work_ahead_on(std::span<const MachineInfo> machines) override {
-    return size_of(machines).can_work_ahead;
-  }
+  double stride_on(std::span<const MachineInfo> machines) override;
 
   // For how long the load is likely to stay as it is.
   Duration likely_left(VirtualTime now) const;
@@ -54,7 +51,6 @@ class Divider final : public Partitioner {
  private:
   Division with_bound(placement::Placement placement) const;
   void note_rounds(Duration length, std::span<const EpochCosts> costs);
-  pacing::Size size_of(std::span<const MachineInfo> machines);
   Duration round_cost(size_t machines) const;
   placement::Decider::Grain grain_of(const placement::Placement& placement) const;
   placement::Placement place_by(std::span<const double> shares) const;
@@ -82,7 +78,7 @@ class Divider final : public Partitioner {
   double lone_round_cost_s_ = 0;  // the virtual time that one machine could compute while a round takes place
   std::optional<Random> draws_;   // SLOWLIGHT_TEST_SHIFTS=SEED has elements shift at random
   pacing::CausalAdvisor advisor_;
-  std::map<size_t, pacing::Size> sizes_;  // by the number of machines
+  std::map<size_t, double> strides_;  // by the number of machines
 };
 
 }  // namespace slowlight

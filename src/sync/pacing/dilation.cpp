@@ -8,7 +8,6 @@
 
 #include "base/median.hpp"
 #include "base/seconds.hpp"
-#include "sync/window/schedule.hpp"
 
 namespace slowlight::pacing {
 namespace {
@@ -79,12 +78,10 @@ Diagnosis diagnose(std::span<const EpochCosts> costs, const Holdups& holdups) {
   return parts;
 }
 
-Paces paces_of(std::span<const EpochCosts> costs, double virtual_s) {
+Pace pace_of(std::span<const EpochCosts> costs, double virtual_s) {
   const Diagnosis parts = diagnose(costs);
-  const Pace pace{parts.compute_s / virtual_s, parts.imbalance_s / virtual_s, parts.latency_s / virtual_s,
-                  parts.bandwidth_s / virtual_s};
-  if (!window::is_working_ahead(costs.front().shape)) return {pace, pace};
-  return {pace, pace.without_working_ahead(costs.front().windows * median_latency(costs) / virtual_s)};
+  return {parts.compute_s / virtual_s, parts.imbalance_s / virtual_s, parts.latency_s / virtual_s,
+          parts.bandwidth_s / virtual_s};
 }
 
 bool has_time_to_spare(std::span<const EpochCosts> costs) {
@@ -109,11 +106,10 @@ std::optional<Evidence::Gain> Evidence::add(Gain gain, std::span<const EpochCost
 }
 
 std::optional<std::string> SizeAdvisor::observe(std::span<const EpochCosts> costs) {
-  const Paces paces = paces_of(costs, 1);
+  const Pace pace = pace_of(costs, 1);
   const auto count = static_cast<uint32_t>(costs.size());
   const auto seconds_on = [&](uint32_t fewer) {
-    return (fewer == count ? paces.measured : paces.plain.scaled({count, 1.0 * count}, {fewer, 1.0 * fewer}))
-        .dilation();
+    return (fewer == count ? pace : pace.scaled({count, 1.0 * count}, {fewer, 1.0 * fewer})).dilation();
   };
   size_t best = costs.size();
   for (size_t fewer = best / 2; fewer > 0; fewer /= 2) {

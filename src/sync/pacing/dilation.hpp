@@ -43,12 +43,8 @@ struct Diagnosis {
 // `costs` has an entry for each partition.
 Diagnosis diagnose(std::span<const EpochCosts> costs, const Holdups& holdups = {});
 
-// Of an epoch that covered so many virtual seconds: as it was, and as it would have been without working
-// ahead.
-struct Paces {
-  Pace measured, plain;
-};
-Paces paces_of(std::span<const EpochCosts> costs, double virtual_s);
+// Of an epoch that covered so many virtual seconds.
+Pace pace_of(std::span<const EpochCosts> costs, double virtual_s);
 
 // Whether the run slept to hold the factor that was asked for. A raised one leaves time to sleep too.
 bool has_time_to_spare(std::span<const EpochCosts> costs);

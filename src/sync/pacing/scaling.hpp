@@ -12,7 +12,6 @@ struct Size {
   double threads = 1;    // of all together
   double stride = 1;     // the virtual time that a round gains under their cut, in any unit
   double imbalance = 1;  // the busiest one's load over the mean
-  bool can_work_ahead = false;
 };
 
 // What the slowest of a window is late by: its share of the load, or on shared machines other tenants too.
@@ -27,14 +26,8 @@ struct Pace {
 
   double dilation() const { return compute + chance + latency + bandwidth; }
 
-  // For one that was measured while working ahead: what it would have been otherwise.
-  Pace without_working_ahead(double empty_exchanges) const;
-
-  // From a pace without working ahead. A lone machine says nothing of exchanges, so they stay free.
+  // A lone machine says nothing of exchanges, so they stay free.
   Pace scaled(const Size& from, const Size& to, Tenancy tenancy = Tenancy::kShared) const;
-
-  // With working ahead, if that is possible and faster.
-  Pace at_best(const Size& size) const;
 };
 
 // The share of all packets that change machine.

@@ -31,7 +31,6 @@ class Boundary {
   // The partitions that this one's elements send to, and those together with the ones that they receive from.
   std::vector<PartitionId> targets() const;
   std::vector<PartitionId> neighbours() const;
-  std::vector<PartitionId> sources() const { return {sources_.begin(), sources_.end()}; }
 
   // The engine's exporter: writes the packets into the next round.
   void send(unsigned thread, PartitionId peer, const Parcel& parcel);

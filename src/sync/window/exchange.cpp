@@ -33,11 +33,6 @@ constexpr double kRematchWithin = 2;
 // Up to here, passing a frame on costs less than the system calls for sending it directly.
 constexpr size_t kRelayBytesMax = 16 << 10;
 
-void share_out(size_t count, const Exchange::Spread& spread, const std::function<void(size_t)>& job) {
-  if (spread && count > 1) return spread(count, job);
-  for (size_t i = 0; i < count; ++i) job(i);
-}
-
 }  // namespace
 
 Exchange::Exchange(transport::Mesh& mesh) : mesh_(mesh), reduction_(mesh.self(), mesh.partitions()) {
@@ -48,10 +43,6 @@ Exchange::Exchange(transport::Mesh& mesh) : mesh_(mesh), reduction_(mesh.self(),
     const std::lock_guard lock(mutex_);
     reduction_.receive(peer, notice, transport::WallClock::now() > awaits_from_);
     send(reduction_.take_messages());
-  });
-  mesh.on_record(transport::RecordKind::kEarlyMark, [this](PartitionId peer, transport::CompactReader& in) {
-    const std::lock_guard lock(mutex_);
-    early_heard_[peer] = in.number();
   });
 }
 
@@ -115,7 +106,6 @@ void Exchange::tune(std::span<const Shape> candidates, std::span<const Partition
         ring_hop_us * hops * handicap() > best_score)
       continue;
     enter(shape);
-    if (shape.kind == Shape::Kind::kAhead) continue;  // only real windows can show its gain
     const Timing timing = time_rounds(neighbours, kLightBytes);
     if (shape.kind == Shape::Kind::kRing) ring_hop_us = static_cast<double>(timing.median_us) / hops;
     if (!handicap_per_hop)
@@ -205,36 +195,12 @@ void Exchange::post(const Share& share, VirtualTime bodies_due, const Spread& sp
   lock.unlock();
 
   const size_t count = prompt.size() + direct.size();
-  share_out(count, spread, [&](size_t i) {
+  const auto flush = [&](size_t i) {
     if (i < prompt.size()) return mesh_.flush(prompt[i].peer, transport::Mesh::Flush::kPrompt);
     mesh_.flush(direct[i - prompt.size()]);
-  });
-}
-
-void Exchange::post_early(std::span<const PartitionId> peers, const Spread& spread) {
-  ++early_posts_;
-  share_out(peers.size(), spread, [&](size_t i) {
-    mesh_.write(peers[i], transport::RecordKind::kEarlyMark,
-                [&](Bytes& out) { transport::put_number(out, early_posts_); });
-    mesh_.flush(peers[i]);
-  });
-}
-
-void Exchange::await_early(std::span<const PartitionId> peers, const std::function<void()>& meanwhile) {
-  const auto start = transport::WallClock::now();
-  std::optional<PartitionId> last;
-  const auto have_come = [&] {
-    std::unique_lock lock(mutex_);
-    while (!peers.empty() && early_heard_[peers.front()] >= early_posts_) peers = peers.subspan(1);
-    lock.unlock();
-    if (peers.empty()) return true;
-    last = peers.front();
-    if (meanwhile) meanwhile();
-    return false;
   };
-  mesh_.carrier().poll();
-  mesh_.carrier().wait_until(have_come, transport::Wait::kAlone);
-  if (last) awaited_s_[*last] += to_seconds(transport::WallClock::now() - start);
+  if (spread && count > 1) return spread(count, flush);
+  for (size_t i = 0; i < count; ++i) flush(i);
 }
 
 Share Exchange::finish(const std::function<void()>& meanwhile) {

@@ -35,12 +35,6 @@ class Exchange {
   // Whether post() sends all that this partition has to send in the next round.
   bool has_one_step() const { return way_->schedule.steps.size() == 1; }
 
-  // Whether the window that the next round ends is to be sliced (slicer.hpp).
-  bool works_ahead() const {
-    const auto rival = std::ranges::find(rivals_, way_, &Rival::way);
-    return rival != rivals_.end() && rival->shape.kind == Shape::Kind::kAhead;
-  }
-
   // The peer must have what was written to it before it finishes the next round.
   void sent_data(PartitionId peer) { has_data_[peer] = true; }
 
@@ -57,12 +51,6 @@ class Exchange {
 
   // Calls `meanwhile` before each look for more frames. It must not read the mesh.
   Share finish(const std::function<void()>& meanwhile = {});
-
-  // Apart from the rounds, and all partitions equally often: sends these peers all that waits for them.
-  void post_early(std::span<const PartitionId> peers, const Spread& spread);
-
-  // Waits until that has come from these peers as often as it was sent here. See finish() for `meanwhile`.
-  void await_early(std::span<const PartitionId> peers, const std::function<void()>& meanwhile = {});
 
   // The window whose round has just finished took so long, from its start.
   void on_window(WallDuration took) {
@@ -119,11 +107,9 @@ class Exchange {
   std::vector<bool> has_data_ = std::vector<bool>(mesh_.partitions());
   std::string shape_name_;
   bool parks_bodies_ = false;
-  uint64_t early_posts_ = 0;
 
   std::mutex mutex_;  // Notices are read by whichever thread polls.
   Reduction reduction_;
-  std::vector<uint64_t> early_heard_ = std::vector<uint64_t>(mesh_.partitions());  // the last post of each
   transport::WallClock::time_point awaits_from_ = transport::WallClock::time_point::max();
 
   transport::WallClock::time_point finished_at_ = transport::WallClock::now();

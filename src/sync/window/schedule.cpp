@@ -86,7 +86,7 @@ uint32_t root_of(uint32_t number, double degree) { return std::ceil(std::pow(num
 }  // namespace
 
 std::string Shape::name() const {
-  constexpr const char* kNames[] = {"all-to-all", "grid", "ring", "star", "tree", "all-to-all-ahead"};
+  constexpr const char* kNames[] = {"all-to-all", "grid", "ring", "star", "tree"};
   const char* name = kNames[static_cast<size_t>(kind)];
   return width == 0 ? name : fmt::format("{}-{}", name, width);
 }
@@ -142,13 +142,8 @@ std::optional<Shape> nearest_shape(std::span<const Shape> candidates, std::strin
 
 Shape shape_for_one_machine(uint32_t partitions) { return {Shape::Kind::kTree, root_of(partitions, 2)}; }
 
-std::vector<Shape> candidate_shapes(uint32_t partitions, uint32_t row_hint, bool can_work_ahead) {
+std::vector<Shape> candidate_shapes(uint32_t partitions, uint32_t row_hint) {
   using enum Shape::Kind;
-  if (can_work_ahead && partitions <= kFullMeshUpTo) {
-    std::vector<Shape> shapes = candidate_shapes(partitions, row_hint);
-    shapes.push_back({kAhead});
-    return shapes;
-  }
   if (partitions < kShapesMatterFrom) return {{kAllToAll}};
   const uint32_t side = root_of(partitions, 2);
   std::vector<Shape> shapes = {{kTree, side}, {kRing, root_of(partitions, 3)}};

@@ -7,7 +7,6 @@
 //   ring         log N     to the next few around a ring, in ever longer strides: 2 or 3 log N from each
 //   star         2 hops    N at the centre, 1 elsewhere
 //   tree         3 or 5    up to a few leaders, all to all among them, and down again: about 2 from each
-//   ahead        1 hop     all to all twice, with work in between (slicer.hpp)
 #pragma once
 
 #include <optional>
@@ -20,7 +19,7 @@
 namespace slowlight::window {
 
 struct Shape {
-  enum class Kind : uint8_t { kAllToAll, kGrid, kRing, kStar, kTree, kAhead };
+  enum class Kind : uint8_t { kAllToAll, kGrid, kRing, kStar, kTree };
   Kind kind = Kind::kAllToAll;
   uint32_t width = 0;  // the length of a grid's rows, a ring's radix, or a tree's fan-in; at least 2
 
@@ -61,7 +60,7 @@ inline constexpr uint32_t kFullMeshUpTo = 64;
 
 // The shapes worth timing, the ring before those that need more connections. If not zero, `row_hint` is a row
 // length at which rows and columns are the peers that get packets anyway.
-std::vector<Shape> candidate_shapes(uint32_t partitions, uint32_t row_hint, bool can_work_ahead = false);
+std::vector<Shape> candidate_shapes(uint32_t partitions, uint32_t row_hint);
 
 // The candidate that is most like the named shape, which may have been for another number of partitions.
 std::optional<Shape> nearest_shape(std::span<const Shape> candidates, std::string_view name);
@@ -69,7 +68,5 @@ std::optional<Shape> nearest_shape(std::span<const Shape> candidates, std::strin
 // The candidate for more than kFullMeshUpTo partitions on one machine, where hops cost little and the total
 // of messages counts. Timing the others there costs more than it can gain (journal/a-thousand-workers.md).
 Shape shape_for_one_machine(uint32_t partitions);
-
-inline bool is_working_ahead(std::string_view shape) { return shape == Shape{Shape::Kind::kAhead}.name(); }
 
 }  // namespace slowlight::window

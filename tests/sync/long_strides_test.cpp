@@ -1,18 +1,8 @@
-// Working ahead during a round, alone and on whole simulated partitions.
+// Whole simulated partitions whose rounds gain several links.
 #include "sync/partition_simulation.hpp"
 
 namespace slowlight::simulated {
 namespace {
-
-TEST(Slicer, a_window_does_its_own_first_slice_only_at_the_start_and_after_idle_time) {
-  window::Slicer slicer(12us);
-  EXPECT_EQ(slicer.open(kTimeZero + 100us).first, kTimeZero + 108us);
-  const window::Slicer::Goals steady = slicer.open(kTimeZero + 112us);
-  EXPECT_FALSE(steady.first);
-  EXPECT_EQ(steady.whole, kTimeZero + 124us);
-  EXPECT_EQ(steady.ahead, kTimeZero + 132us);
-  EXPECT_EQ(slicer.open(kTimeZero + 200us).first, kTimeZero + 208us);
-}
 
 // Every host floods two others through tight buffers, pauses, and sends again.
 Scenario busy_tree() {
@@ -32,11 +22,11 @@ trace: {packets: all}
   return scenario;
 }
 
-TEST(Slicer, working_ahead_changes_no_result_and_keeps_the_skew_under_any_schedule) {
-  std::set<std::string> seen = expect_promises_kept(busy_tree(), 20, seeds_or(12), Slices::kAlways);
-  EXPECT_THAT(seen, testing::IsSupersetOf({"ahead", "restore", "shift", "pause", "lost datagrams"}));
+TEST(LongStrides, change_no_result_and_keep_the_skew_under_any_schedule) {
+  std::set<std::string> seen = expect_promises_kept(busy_tree(), 20, seeds_or(12), Strides::kLong);
+  EXPECT_THAT(seen, testing::IsSupersetOf({"restore", "shift", "pause", "lost datagrams"}));
   for (uint64_t seed = 0; seed < seeds_or(10) && !HasFailure(); ++seed)
-    expect_promises_kept(random_scenario(seed, Features::kAll), seed, 1, Slices::kAlways);
+    expect_promises_kept(random_scenario(seed, Features::kAll), seed, 1, Strides::kLong);
 }
 
 }  // namespace
