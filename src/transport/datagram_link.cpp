@@ -7,8 +7,9 @@
 namespace slowlight::transport {
 namespace {
 
-// Without losses, a stream sends a larger frame more cheaply, unless that fits one datagram.
-constexpr size_t kLosslessBytesMax = 24 << 10, kLossyBytesMax = 128 << 10;
+// Without losses, a stream sends more pieces more cheaply. Larger frames are full buffers, which come in
+// bulk.
+constexpr size_t kLosslessPiecesMax = 18, kLosslessBytesMax = 63 << 10, kLossyBytesMax = 128 << 10;
 
 constexpr size_t kPaddingBytesMax = 9000;  // only loopback has longer packets
 
@@ -39,9 +40,9 @@ size_t DatagramLink::pieces_of(const Frame& frame) const {
 
 bool DatagramLink::try_send(Frame& frame) {
   const size_t before = unacknowledged_bytes_, after = before + frame.bytes.size();
-  const size_t pieces = pieces_of(frame);
-  if (!is_trusted_ || after > room_bytes_ || pieces > kPiecesMax ||
-      (pieces > 1 && frame.bytes.size() > (adds_parity_ ? kLossyBytesMax : kLosslessBytesMax)))
+  if (!is_trusted_ || after > room_bytes_ ||
+      pieces_of(frame) > (adds_parity_ ? kPiecesMax : kLosslessPiecesMax) ||
+      frame.bytes.size() > (adds_parity_ ? kLossyBytesMax : kLosslessBytesMax))
     return false;
   unacknowledged_bytes_ = after;
   unacknowledged_.push_back(std::move(frame));
