@@ -28,6 +28,8 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [The whole run of 65,536 hosts](the-whole-run.md)
 - [Warm cores, and a host's quota](warm-cores.md)
 - [Levelling many machines](levelling.md)
+- [Running on past an epoch's end](running-on.md)
+- [Shifts that overlap their steps](streamed-shifts.md)
 - [Many machines: the targets, and what stands in their way](many-machines-at-their-bound.md)
 - [Eight hundred machines](eight-hundred-machines.md)
 - [Launching and restoring a thousand workers](a-thousand-workers.md)

@@ -135,6 +135,13 @@ class ProcessPool final : public HostPool {
     context_.file_asks.close_epoch(segment);
   }
 
+  bool can_checkpoint() const override {
+    if (failure()) return false;
+    return ids_.empty() || std::ranges::all_of(hosts_[ids_.front()]->processes(), [](const auto& process) {
+             return ProcessMemory(process.second).can_list();
+           });
+  }
+
   void checkpoint(std::span<const HostId> hosts, PageStore& pages, const TakeImage& take) override {
     std::deque<HostSaver> savers;
     for (HostRunner& runner : runners_) savers.emplace_back(runner, context_, pages);

@@ -142,6 +142,9 @@ class HostPool {
   using TakeImage = std::function<void(size_t index, Bytes image)>;
   virtual void checkpoint(std::span<const HostId> hosts, PageStore& pages, const TakeImage& take) = 0;
 
+  // If so, that throws only for a process that has been killed from outside.
+  virtual bool can_checkpoint() const { return true; }
+
   // Makes `hosts` its own: ends those that are not among them, and starts those that it lacks from their
   // `images`. The others go on undisturbed. All bodies have been released. `traffic` replaces the last.
   virtual void change_hosts(std::span<const HostId> hosts, std::span<const Bytes> images, PageReader& pages,

@@ -40,6 +40,10 @@ class ExchangeDriver {
 
   window::Share round(const window::Share& share = {}) { return exchange_.round(share); }
 
+  // The same in two halves, with other work between them.
+  void begin_round() { exchange_.post({}); }
+  void end_round() { exchange_.finish(); }
+
   // Sends all that a restore has left to tell, holds a round, and then times the exchange's shapes.
   window::Share first_round(const window::Share& share);
   const window::Exchange& exchange() const { return exchange_; }

@@ -32,10 +32,12 @@ void PartitionRun::begin(std::unique_ptr<supervisor::HostPool> pool, const Saved
   hosts_ = std::move(pool);
   if (pin_threads) carrier_.allow_spinning();
   engine_options_ = {.threads = threads, .pin = pin_threads};
-  if (!plan_.sits_out()) start_engine(saved, reached_);
+  if (plan_.sits_out()) return;
+  make_engine();
+  start_engine(saved, reached_);
 }
 
-void PartitionRun::start_engine(const SavedPartition& saved, VirtualTime start) {
+void PartitionRun::make_engine() {
   EngineOptions options = engine_options_;
   options.self = plan_.self;
   if (!plan_.alone()) options.owners = plan_.layout.with_rack_parts(plan_.placement.owners);
@@ -43,6 +45,9 @@ void PartitionRun::start_engine(const SavedPartition& saved, VirtualTime start) 
   options.exporter = driver_->exporter();
   engine_ = std::make_unique<Engine>(plan_.experiment, plan_.layout, *hosts_, driver_->bodies(),
                                      std::move(options));
+}
+
+void PartitionRun::start_engine(const SavedPartition& saved, VirtualTime start) {
   restore(saved);
   if (start == kTimeZero) engine_->start_switches();
   windows_ = std::make_unique<WindowLoop>(plan_, carrier_, *driver_, *engine_, *hosts_, times_, start, cut_);

@@ -12,6 +12,7 @@
 #include "engine/saved_bodies.hpp"
 #include "results/unchanged_hosts.hpp"
 #include "sync/cost_meter.hpp"
+#include "sync/porter.hpp"
 #include "sync/window_loop.hpp"
 #include "transport/switchboard.hpp"
 
@@ -59,7 +60,7 @@ class PartitionRun {
   struct Shift {
     placement::Placement placement;
     std::function<const Traffic*()> traffic;  // called once it is certain: the flows of the hosts to come
-    bool is_far = false;  // the letters cross a network, which takes longer than packing them tightly
+    bool is_far = false;  // the pages cross a network, which takes longer than packing them tightly
   };
 
   // All the team at once, with any newcomers of the shift. `pages` is given if the order asks for a
@@ -86,6 +87,7 @@ class PartitionRun {
   uint64_t overlaps() const { return windows_->overlaps(); }
 
  private:
+  void make_engine();
   void start_engine(const SavedPartition& saved, VirtualTime start);
   void close_epoch(EpochResult& result);
   EpochResult play(const EpochOrder& order, PageStore* pages, bool may_shift);
@@ -100,18 +102,16 @@ class PartitionRun {
   void restore(const SavedPartition& saved);
 
   // partition_shift.cpp: all that concerns those outside the team too.
-  struct Luggage;
   struct Outcome;
   void join_team(bool is_new);
   void meet(const placement::Placement& next);
   void send_letter(PartitionId to, ByteView letter);
   Bytes await_letter(PartitionId from);
-  void send_luggage(PartitionId heir, Luggage luggage);
-  void await_luggage(PartitionId giver, Luggage& own);
   std::vector<PartitionId> listeners(const placement::Placement& next) const;
   Outcome await_call(EpochResult& result);
   void depend_on_team() { carrier_.depend_on(plan_.sits_out() ? std::vector<PartitionId>() : plan_.team); }
-  std::optional<std::map<PartitionId, Luggage>> pack(const Shift& shift);
+  bool agree_to_shift();
+  Luggage hand_over(const Shift& shift, Bodies bodies);
   void end_epoch(EpochResult& result, const Shift* shift);
   void shift_to(const Shift& shift, Luggage luggage, const Outcome& outcome);
 
@@ -121,7 +121,8 @@ class PartitionRun {
   VirtualTime reached_;
   const unsigned lanes_;
   transport::Switchboard switchboard_;
-  PeerLinks everybody_;             // for letters alone
+  PeerLinks everybody_;  // for letters and luggage alone
+  Porter porter_{everybody_.mesh};
   std::optional<PeerLinks> links_;  // of the team
   std::optional<ExchangeDriver> driver_;
   EngineOptions engine_options_;

@@ -1,12 +1,12 @@
 // A shift: some elements change partitions between two epochs, with no disk. Partitions may thereby leave the
 // team, or join it.
 //
-// What leaves is saved as for a checkpoint, and sent to its new owner as a letter. Hosts that stay are not
+// What leaves is saved as for a checkpoint, and sent to its new owner meanwhile. Hosts that stay are not
 // touched. The engine, the boundary and the bodies' codecs all depend on who owns what, so every member makes
-// them afresh, and passes its switches and the packets under way to itself in the same form.
+// them afresh, and passes its switches and the packets under way to itself in the same form. The slowest
+// giver decides how long a shift takes, so the others do all that they can before they wait for it.
 #include <malloc.h>
 
-#include <cereal/types/map.hpp>
 #include <set>
 
 #include "base/check.hpp"
@@ -15,12 +15,6 @@
 #include "sync/partition_run.hpp"
 
 namespace slowlight {
-
-// Some elements' chunks, and the pages that they refer to.
-struct PartitionRun::Luggage {
-  std::map<ElementId, Bytes> chunks;
-  std::map<BundleId, Bytes> bundles;
-};
 
 // Of an epoch, for the newcomers of its shift.
 struct PartitionRun::Outcome {
@@ -67,23 +61,6 @@ Bytes PartitionRun::await_letter(PartitionId from) {
   return everybody_.letters.take(from);
 }
 
-// Each bundle is a letter, so that neither end holds the pages twice.
-void PartitionRun::send_luggage(PartitionId heir, Luggage luggage) {
-  std::vector<BundleId> ids;
-  for (const auto& [id, bundle] : luggage.bundles) ids.push_back(id);
-  everybody_.letters.send(heir, encode(ids));
-  everybody_.letters.send(heir, encode(std::exchange(luggage.chunks, {})));
-  for (const BundleId id : ids) everybody_.letters.send(heir, luggage.bundles.extract(id).mapped());
-  everybody_.mesh.flush(heir);
-  malloc_trim(0);  // Other threads packed it, so what arrives here would not reuse its memory.
-}
-
-void PartitionRun::await_luggage(PartitionId giver, Luggage& own) {
-  const auto ids = decode<std::vector<BundleId>>(await_letter(giver));
-  own.chunks.merge(decode<std::map<ElementId, Bytes>>(await_letter(giver)));
-  for (const BundleId id : ids) own.bundles[id] = await_letter(giver);
-}
-
 // The newcomers that this member tells how the epoch ended.
 std::vector<PartitionId> PartitionRun::listeners(const placement::Placement& next) const {
   std::vector<PartitionId> ids = next.team();
@@ -116,42 +93,42 @@ PartitionRun::Outcome PartitionRun::await_call(EpochResult& result) {
   return outcome;
 }
 
-// All the team at once. Returns the luggage by its heir, or nothing if anybody cannot save a host.
-auto PartitionRun::pack(const Shift& shift) -> std::optional<std::map<PartitionId, Luggage>> {
+bool PartitionRun::agree_to_shift() {
+  window::Share vote;
+  if (!hosts_->can_checkpoint()) vote.flags = window::Share::kCannotShift;
+  return !driver_->round(vote).has(window::Share::kCannotShift);
+}
+
+// Returns what stays. That is packed last, while the rest is on its way.
+Luggage PartitionRun::hand_over(const Shift& shift, Bodies bodies) {
   std::map<PartitionId, std::vector<ElementId>> by_heir;
   for (const ElementId element : plan_.elements) by_heir[shift.placement.owners[element]].push_back(element);
-  Bodies bodies = driver_->gather_bodies();
-  std::map<PartitionId, Luggage> packed;
-  window::Share vote;
-  try {
-    for (const auto& [heir, elements] : by_heir) {
-      Luggage& luggage = packed[heir];
-      std::mutex mutex;
-      const auto keep = [&](BundleId id, size_t /*plain_bytes*/, Bytes bundle) {
-        const std::lock_guard lock(mutex);
-        luggage.bundles.emplace(id, std::move(bundle));
-      };
-      const bool leaves = heir != plan_.partition;
-      PageStore pages(plan_.partition, keep, /*tightly=*/leaves && shift.is_far);
-      luggage.chunks = save(elements, bodies, pages, /*with_images=*/leaves);
-    }
-  } catch (const supervisor::NoCheckpoint&) {
-    vote.flags = window::Share::kCannotShift;
+  const auto staying = by_heir.extract(plan_.partition);
+  for (const auto& [heir, elements] : by_heir) {
+    const auto send = [this, heir = heir](BundleId id, size_t /*plain_bytes*/, const Bytes& bundle) {
+      porter_.send_bundle(heir, id, bundle);
+    };
+    PageStore pages(plan_.partition, send, /*tightly=*/shift.is_far);
+    porter_.send_chunks(heir, save(elements, bodies, pages, /*with_images=*/true));
   }
-  if (driver_->round(vote).has(window::Share::kCannotShift)) return std::nullopt;
-  return packed;
+  Luggage own;
+  if (!staying) return own;
+  std::mutex mutex;
+  PageStore pages(plan_.partition, [&](BundleId id, size_t /*plain_bytes*/, Bytes bundle) {
+    const std::lock_guard lock(mutex);
+    own.bundles.emplace(id, std::move(bundle));
+  });
+  own.chunks = save(staying.mapped(), bodies, pages, /*with_images=*/false);
+  return own;
 }
 
 void PartitionRun::end_epoch(EpochResult& result, const Shift* shift) {
-  std::optional<std::map<PartitionId, Luggage>> packed;
   Outcome outcome;
   if (plan_.sits_out()) {
     outcome = await_call(result);
-    packed.emplace();
   } else {
-    if (shift && result.ending == Ending::kNone) packed = pack(*shift);
-    outcome = {result.segment.end, result.ending, packed.has_value(), result.costs.shape,
-               result.costs.parks_bodies};
+    const bool shifts = shift && result.ending == Ending::kNone && agree_to_shift();
+    outcome = {result.segment.end, result.ending, shifts, result.costs.shape, result.costs.parks_bodies};
     for (const PartitionId listener : shift ? listeners(shift->placement) : std::vector<PartitionId>())
       send_letter(listener, encode(outcome));
   }
@@ -160,14 +137,7 @@ void PartitionRun::end_epoch(EpochResult& result, const Shift* shift) {
   if (!outcome.shifts) return carrier_.send_prompt_frames();
 
   transport::CompactReader::require(shift != nullptr);
-  Luggage own = std::move((*packed)[plan_.partition]);
-  packed->erase(plan_.partition);
-  for (auto& [heir, luggage] : *packed) send_luggage(heir, std::move(luggage));
-  std::set<PartitionId> givers;
-  for (const ElementId element : shift->placement.elements_of(plan_.partition))
-    givers.insert(plan_.team[plan_.placement.owners[element]]);
-  givers.erase(plan_.partition);
-  for (const PartitionId giver : givers) await_luggage(giver, own);
+  Luggage own = plan_.sits_out() ? Luggage{} : hand_over(*shift, driver_->gather_bodies());
   carrier_.send_prompt_frames();
   shift_to(*shift, std::move(own), outcome);
   malloc_trim(0);  // or the luggage would still count as the worker's
@@ -178,6 +148,10 @@ void PartitionRun::end_epoch(EpochResult& result, const Shift* shift) {
 
 void PartitionRun::shift_to(const Shift& shift, Luggage luggage, const Outcome& outcome) {
   CHECK(shift.placement.cut == plan_.placement.cut);
+  std::set<PartitionId> givers;
+  for (const ElementId element : shift.placement.elements_of(plan_.partition))
+    givers.insert(plan_.team[plan_.placement.owners[element]]);
+  givers.erase(plan_.partition);
   const bool has_played = !plan_.sits_out();
   if (has_played) engine_options_.pool = engine_->retire();
   costs_.reset();
@@ -194,6 +168,8 @@ void PartitionRun::shift_to(const Shift& shift, Luggage luggage, const Outcome& 
     return;
   }
   driver_->keep_shape(outcome.shape, outcome.parks_bodies);
+  driver_->begin_round();  // so that no body goes to a peer that still has its old codecs
+  porter_.receive(givers, luggage);
   PageReader pages([&](BundleId id) {
     const auto bundle = luggage.bundles.find(id);
     return bundle != luggage.bundles.end() ? bundle->second
@@ -201,7 +177,8 @@ void PartitionRun::shift_to(const Shift& shift, Luggage luggage, const Outcome& 
   });
   const SavedPartition saved = decode_partition(plan_, std::move(luggage.chunks), pages);
   hosts_->change_hosts(plan_.hosts, saved.images, pages, shift.traffic());
-  driver_->round();  // so that no body goes to a peer that still has its old codecs
+  make_engine();
+  driver_->end_round();
   start_engine(saved, reached_);
 }
 

@@ -34,6 +34,7 @@ enum class RecordKind : uint8_t {
   kPackets,
   kProgress,
   kLetter,
+  kLuggage,
   kBody,
   kBodyNews,
   kCount

@@ -97,15 +97,15 @@ bool Bearing::fits(const Placement& placement, Machines machines, double margin)
   return true;
 }
 
-// What changes hands lies in the memory of both ends twice: in the hosts, and packed.
+// What a machine takes lies in its memory twice: in the hosts, and packed.
 bool Bearing::allows_shift(const Placement& from, const Placement& to, Machines machines) const {
   const auto before = shares_of(from), after = shares_of(to);
   for (PartitionId id = 0; id < after.size(); ++id) {
     std::vector<HostId> both;
     std::ranges::set_union(before[id], after[id], back_inserter(both));
     const Use use{use_of(both).bytes, use_of(after[id]).forks};
-    const double moving_bytes = 2 * use.bytes - use_of(before[id]).bytes - use_of(after[id]).bytes;
-    if (moving_bytes > 1 && use.bytes + moving_bytes > machines[id].memory_bytes) return false;
+    const double taken_bytes = use.bytes - use_of(before[id]).bytes;
+    if (taken_bytes > 1 && use.bytes + taken_bytes > machines[id].memory_bytes) return false;
     if (both.size() > before[id].size() && !holds(machines, id, after[id], use, placement::kRoomToEnter))
       return false;
   }

@@ -2,19 +2,13 @@
 
 namespace slowlight::window {
 
-constexpr uint64_t kReservedBytesMax = 64 << 20;  // on a peer's word
-
 Letters::Letters(transport::Mesh& mesh, Exchange& exchange)
     : mesh_(mesh), exchange_(exchange), boxes_(mesh.partitions()) {
   mesh.on_record(transport::RecordKind::kLetter, [this](PartitionId peer, transport::CompactReader& in) {
     const std::lock_guard lock(mutex_);
     Box& box = boxes_[peer];
-    const ByteView page = in.bytes();
-    const uint64_t left = in.number();
-    // Grown by doubling, a shift's bundles would take twice their size.
-    if (box.unfinished.empty()) box.unfinished.reserve(page.size() + std::min(left, kReservedBytesMax));
-    box.unfinished.append(page);
-    if (left == 0) box.letters.push_back(std::exchange(box.unfinished, {}));
+    box.unfinished.append(in.bytes());
+    if (in.number() == 0) box.letters.push_back(std::exchange(box.unfinished, {}));
   });
 }
 

@@ -59,7 +59,7 @@ def test_a_killed_guest_brings_in_those_that_sit_out_unless_the_run_is_to_abort(
         assert "all 3 workers share the hosts evenly" in events(output)
 
 
-def test_a_worker_that_hands_on_its_hosts_holds_their_pages_only_once(lab):
+def test_a_worker_that_hands_on_its_hosts_holds_few_of_their_pages(lab):
     """Its two hosts have 100 MB each that do not compress."""
     hold = "import os, time; table = os.urandom(100_000_000); [time.sleep(0.001) for _ in range(10 ** 6)]"
     settings = experiment(program("all", "/usr/bin/python3", "-S", "-c", hold), stop="1000s",
@@ -70,4 +70,4 @@ def test_a_worker_that_hands_on_its_hosts_holds_their_pages_only_once(lab):
     while_alive(output, lambda: "out: 0" in events(output))
     while_alive(output, lambda: any(float(row["move_s"] or 0) for row in output.table("partitions.csv")))
     peak_kb = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{giver}/status").read_text())[1])
-    assert peak_kb < 330_000
+    assert peak_kb < 160_000
