@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "base/side_by_side.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/stored.hpp"
 #include "results/segment.hpp"
@@ -196,8 +197,10 @@ std::optional<std::string> Committer::difference_from(const Manifest& manifest, 
   // The epoch before may have taken a stand-in's end.
   const bool starts_alike = !manifest.seams || manifest.seams->start.time == epoch.seams.start.time;
   if (!is_unproven || (starts_alike && load_segments(ledger_, manifest))) {
-    if (auto difference = first_difference(load_epoch(ledger_, manifest), merge_packed(epoch.segments)))
-      return difference;
+    // Side by side, so that this keeps up with the workers as the results did the first time.
+    auto replayed = on_thread_or_later([&epoch] { return merge_packed(epoch.segments); });
+    const Segment committed = load_epoch(ledger_, manifest);
+    if (auto difference = first_difference(committed, replayed.get())) return difference;
   }
   if (report.end != manifest.end || reason_for(report.ending) != manifest.ending)
     return "the run ends at another time";

@@ -114,7 +114,10 @@ bool Coordinator::is_quicker_without(const std::set<WorkerId>& silent, WallDurat
                              checkpoint_copier_.whole_without(silent));
   const bool is_restarting = phase_ == Phase::kGathering && recoveries_.is_under_way();
   const size_t until = is_restarting ? checkpoints_.newest().value_or(CheckpointId{}).epoch : SIZE_MAX;
-  double left_s = to_seconds(waited) - (is_restarting ? 0 : assignment_.restore_s());
+  double restore_s = is_restarting ? 0 : assignment_.restore_s();
+  if (phase_ == Phase::kStarting)  // only what had been done of it is lost
+    restore_s = std::clamp(to_seconds(executor_.now() - waited - assignment_.given_out()), 0.0, restore_s);
+  double left_s = to_seconds(waited) - restore_s;
   const Epochs& epochs = history().epochs;
   for (size_t epoch = held ? held->epoch : 0;
        epoch < std::min(until, epochs.size()) && epochs[epoch].end <= reached() && left_s > 0; ++epoch)

@@ -254,14 +254,20 @@ void EpochDriver::conclude(const Spent& spent, uint32_t recoveries) {
 
   run_.checkpoints.add_work(report.timing.wall_s, report.end - reached_, all,
                             run_.workers.assigned_machines());
-  if (is_in_new_work()) run_.services.partitioner.note_use(all);
+  // The hosts may have grown since the epoch that is replayed.
+  has_seen_new_work_ |= is_in_new_work();
+  if (is_in_new_work() || !has_seen_new_work_) run_.services.partitioner.note_use(all);
   auto shifted = run_.moves.on_epoch(report.timing, all, team.size(), !is_in_new_work(), run_.clock.now());
   is_over_ = report.ending != Ending::kNone;
   if (ends_in_checkpoint_ && !is_over_) {
     run_.checkpoints.note_pause(pause_s);
     report.checkpoint = {{next_epoch_, run_.assignment.incarnation()}, division.placement.owners};
   }
-  if (is_in_new_work()) learn_from(report.end, all, costs);
+  if (is_in_new_work()) {
+    learn_from(report.end, all, costs);
+  } else if (!is_over_) {
+    run_.moves.plan_in_replay({reached_, report.end, all, team, costs});
+  }
   is_warm_ = !shifted;
   if (shifted) {
     run_.assignment.on_shifted(std::move(*shifted));

@@ -86,6 +86,7 @@ class EpochDriver {
   double ordered_s_ = 0;                   // of new work since the last recovery
   std::set<pacing::Holdup> slow_disks_;    // that have been named
   double workers_cpu_s_ = 0;
+  bool has_seen_new_work_ = false;
 
   // This incarnation.
   EpochNumber replay_until_ = 0;

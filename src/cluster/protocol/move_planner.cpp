@@ -229,13 +229,7 @@ double MovePlanner::shift_cost_s(const EpochCosts& any) const {
          kShiftSecondsMin;
 }
 
-bool MovePlanner::plan_remedy(const Epoch& epoch, double move_s, bool may_go_back) {
-  std::vector<WorkerId> spares = workers_.ranked();
-  std::erase_if(spares, [this](WorkerId worker) {
-    const RunWorkers::Member& member = workers_.members().at(worker);
-    return member.partition || member.is_too_small || is_resting(worker);
-  });
-  if (workers_.assigned().size() < workers_wanted()) spares.clear();  // they are about to get work anyway
+placement::Remedy MovePlanner::review(const Epoch& epoch, double move_s, std::span<const WorkerId> spares) {
   Partitioner::Prospects prospects{shift_cost_s(epoch.costs.front()), move_s, {}, chooses_size()};
   for (const WorkerId spare : spares) prospects.spares.push_back(workers_.machine(spare));
   prospects.robbed.assign(workers_.assigned().size(), kRobbedIfVacant);
@@ -245,6 +239,25 @@ bool MovePlanner::plan_remedy(const Epoch& epoch, double move_s, bool may_go_bac
   const auto is_vacant = std::bind_front(&RunWorkers::is_vacant, &workers_);
   if (shares && std::ranges::any_of(shares->team(), is_vacant)) shares.reset();
   std::erase_if(laggards, [&](const placement::Laggard& laggard) { return is_vacant(laggard.partition); });
+  return {std::move(shares), std::move(laggards)};
+}
+
+void MovePlanner::plan_in_replay(const Epoch& epoch) {
+  if (course_ != Course::kOn || epoch.costs.front().move_s > 0 || !settings_.rebalances ||
+      widener_.is_spread())
+    return;
+  if ((shift_ = review(epoch, checkpoints_.cost_s() + kMoveSecondsMin, {}).shares))
+    log_.notify(describe_shift(epoch.team));
+}
+
+bool MovePlanner::plan_remedy(const Epoch& epoch, double move_s, bool may_go_back) {
+  std::vector<WorkerId> spares = workers_.ranked();
+  std::erase_if(spares, [this](WorkerId worker) {
+    const RunWorkers::Member& member = workers_.members().at(worker);
+    return member.partition || member.is_too_small || is_resting(worker);
+  });
+  if (workers_.assigned().size() < workers_wanted()) spares.clear();  // they are about to get work anyway
+  auto [shares, laggards] = review(epoch, move_s, spares);
   laggard_ = laggards.empty() ? std::nullopt : std::optional(workers_.assigned()[laggards.front().partition]);
 
   for (size_t at = 0; at < laggards.size(); ++at) {

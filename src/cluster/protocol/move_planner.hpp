@@ -98,6 +98,9 @@ class MovePlanner {
   // After an epoch of new work. Returns whether the workers or their shares are to change.
   bool plan(const Epoch& epoch, Recovery recovery);
 
+  // After an epoch of a replay. A move would start that again, so only shares change.
+  void plan_in_replay(const Epoch& epoch);
+
   // What was planned no longer holds.
   void on_failure();
 
@@ -113,6 +116,7 @@ class MovePlanner {
   void want_all();
   bool plan_for_memory(std::span<const EpochCosts> costs);
   bool plan_size(const Epoch& epoch, double move_s);
+  placement::Remedy review(const Epoch& epoch, double move_s, std::span<const WorkerId> spares);
   bool plan_remedy(const Epoch& epoch, double move_s, bool may_go_back);
   double shift_cost_s(const EpochCosts& any) const;
   std::string describe_shift(const placement::Team& team) const;

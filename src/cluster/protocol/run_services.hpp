@@ -51,7 +51,7 @@ class Partitioner {
 
   // ---- What the machines can hold: see bearing.hpp and widener.hpp.
 
-  // After an epoch of new work, with the costs of all, and before any shift that followed it.
+  // After the furthest epoch so far, with the costs of all, and before any shift that followed it.
   virtual void note_use(std::span<const EpochCosts> /*costs*/) {}
   // With `margin` times what the hosts were last seen to use.
   virtual bool can_hold(std::span<const MachineInfo> /*machines*/, double /*margin*/) { return true; }
