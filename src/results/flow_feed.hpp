@@ -4,6 +4,7 @@
 // therefore work a batch or two ahead: one draws, and one finds the ideal times.
 #pragma once
 
+#include "base/prefetch.hpp"
 #include "base/side_by_side.hpp"
 #include "experiment/ideal_time.hpp"
 #include "traffic/generator.hpp"
@@ -28,6 +29,14 @@ class FlowFeed {
   // There must be one left. It stays until pop().
   ExpectedFlow& front();
   void pop() { ++taken_; }
+
+  // One that is soon to come, if any is at hand.
+  const Flow* ahead() const {
+    constexpr size_t kAheadFlows = 8;
+    if (taken_ + 2 * kAheadFlows >= ready_.size()) return nullptr;
+    prefetch_line(&ready_[taken_ + 2 * kAheadFlows].flow);  // another core made it
+    return &ready_[taken_ + kAheadFlows].flow;
+  }
 
  private:
   using Batch = std::vector<ExpectedFlow>;

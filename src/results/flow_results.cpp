@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "base/guest_paths.hpp"
+#include "base/prefetch.hpp"
 #include "experiment/formats/hpcc_export.hpp"
 #include "results/loads.hpp"
 #include "results/recorded_waits.hpp"
@@ -208,8 +209,20 @@ void FlowResults::retire_oldest() {
   ++retired_;
   retired_to_ = flow.start;
   has_listed_ |= flow.origin == FlowOrigin::kFile;
+  if (const Flow* const ahead = feed_->ahead()) prefetch_for(*ahead);
   count(feed_->front(), done);
   feed_->pop();
+}
+
+// Among tens of thousands of hosts, each of these would miss the cache in turn.
+void FlowResults::prefetch_for(const Flow& flow) const {
+  for (const NicId nic : {flow.src, flow.dst}) {
+    prefetch_bytes(&by_host_[host_of(nic)], sizeof(HostFlows));
+    prefetch_line(&context_.topology.uplink(nic).rate);
+  }
+  prefetch_line(&receipts_[host_of(flow.dst)]);
+  prefetch_line(&receipts_[host_of(flow.dst)].last.start);
+  loads_->prefetch_for(flow);
 }
 
 void FlowResults::count(ExpectedFlow& expected, VirtualTime done) {

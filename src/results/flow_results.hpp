@@ -88,6 +88,7 @@ class FlowResults : public Output {
   std::optional<FlowId> find_left_flow();
   const Flow& oldest() { return feed_->front().flow; }
   void retire_oldest();
+  void prefetch_for(const Flow& flow) const;
   std::optional<std::string> find_undelivered() const;
   void add_flow_time(const Flow& flow, VirtualTime due, VirtualTime done);
   void flush();

@@ -1,5 +1,7 @@
 #include "results/load_figures.hpp"
 
+#include "base/prefetch.hpp"
+
 namespace slowlight {
 
 LoadFigures::Offer LoadFigures::offer(const Flow& flow, VirtualTime time) {
@@ -20,6 +22,10 @@ LoadFigures::Offer LoadFigures::offer(const Flow& flow, VirtualTime time) {
   offers_[context_.topology.link_of(flow.src)].from += bytes;
   offers_[context_.topology.link_of(flow.dst)].to += bytes;
   return {bytes, sendable};
+}
+
+void LoadFigures::prefetch_for(const Flow& flow) const {
+  for (const NicId nic : {flow.src, flow.dst}) prefetch_line(&offers_[context_.topology.link_of(nic)]);
 }
 
 uint64_t LoadFigures::offered_to(HostId host) const {

@@ -36,6 +36,9 @@ class LoadFigures {
   // Takes every flow once. `done` is kNever if it is unfinished at the run's end.
   virtual void add(const Flow& flow, VirtualTime offered_at, VirtualTime done, bool was_due) = 0;
 
+  // It is soon to be added.
+  virtual void prefetch_for(const Flow& flow) const;
+
   // Before the flows that were unfinished then are added, and only if none is endless. Those that start later
   // need not be added.
   void end_period_by(VirtualTime end) {

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/guest_paths.hpp"
+#include "base/prefetch.hpp"
 #include "experiment/host_outages.hpp"
 #include "results/host_folders.hpp"
 #include "results/measurements.hpp"
@@ -143,6 +144,13 @@ void Loads::add_epoch(const Segment& records) {
     host_of(sample).run_goodput += sample.bytes;
     host_of(sample).run_opaque += sample.opaque_bytes;
   }
+}
+
+void Loads::prefetch_for(const Flow& flow) const {
+  LoadFigures::prefetch_for(flow);
+  const Host& receiver = hosts_[host_of(flow.dst)];
+  prefetch_line(&receiver.under_way_to);
+  prefetch_line(&receiver.due_to);
 }
 
 void Loads::add(const Flow& whole, VirtualTime offered_at, VirtualTime done, bool was_due) {

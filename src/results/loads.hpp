@@ -21,6 +21,7 @@ class Loads : public LoadFigures {
   void add_epoch(const Segment& records) override;
   uint64_t goodput_of(HostId host) const override { return hosts_[host].run_goodput; }
   void add(const Flow& flow, VirtualTime offered_at, VirtualTime done, bool was_due) override;
+  void prefetch_for(const Flow& flow) const override;
   std::optional<std::string> read_reports() override;
   Load carried(VirtualTime run_end) const override;
   void write_table() const override;

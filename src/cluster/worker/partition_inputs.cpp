@@ -13,12 +13,16 @@ void PartitionInputs::clear() {
   inputs_ = {};
 }
 
+void PartitionInputs::load_experiment(const Briefing& briefing) {
+  auto wanted = std::pair(briefing.run.id, briefing.run.inputs);
+  if (loaded_ == wanted) return;
+  clear();
+  inputs_ = decode_inputs_for_workers(briefing.run.inputs);
+  loaded_ = std::move(wanted);
+}
+
 void PartitionInputs::load(const Briefing& briefing, PartitionId partition, const Ask& ask) {
-  if (auto wanted = std::pair(briefing.run.id, briefing.run.inputs); loaded_ != wanted) {
-    clear();
-    inputs_ = decode_inputs_for_workers(briefing.run.inputs);
-    loaded_ = std::move(wanted);
-  }
+  load_experiment(briefing);
   const auto& settings = experiment().traffic;
   if (!settings) return;
   if (auto flows = flows_lacking(briefing.placement.hosts_of(partition, settings->hosts), ask))

@@ -17,6 +17,9 @@ class PartitionInputs {
 
   explicit PartitionInputs(Path state) : state_(std::move(state)) {}
 
+  // The first step of load(). Other threads may then read the experiment beside the rest.
+  void load_experiment(const Briefing& briefing);
+
   // Does nothing if it has those of the same run, for all these hosts.
   void load(const Briefing& briefing, PartitionId partition, const Ask& ask);
 

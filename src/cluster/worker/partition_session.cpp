@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/seconds.hpp"
+#include "base/side_by_side.hpp"
 #include "cluster/monitor/machine_facts.hpp"
 #include "cluster/net/peer_service.hpp"
 #include "experiment/program_classes.hpp"
@@ -45,8 +46,12 @@ PartitionSession::PartitionSession(Surroundings surroundings, const Briefing& br
       links_(std::make_shared<MeshLinks>(surroundings_.io, surroundings_.token, std::move(links))),
       earlier_guests_cpu_s_(children_cpu_seconds()),
       thread_(surroundings_.io) {
-  // While the checkpoint is fetched. What fails here fails again in build().
-  thread_.run([this] { load_inputs(); }, [](const JobResult&) {});
+  // While the checkpoint is fetched and the plan is made. What fails here fails again in build().
+  const auto load = [this] {
+    surroundings_.inputs.load_experiment(briefing_);
+    loading_ = on_thread_or_later([this] { load_inputs(); });
+  };
+  thread_.run(load, [](const JobResult&) {});
 }
 
 bool PartitionSession::is_far() const {
@@ -102,11 +107,10 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
   // Before its peers take them. It is checked again once the hosts' share is known.
   const unsigned peers = briefing_.placement.partitions - 1;
   if (peers > 0) supervisor::check_descriptors({.threads = briefing_.threads.at(self_), .peers = peers});
-  load_inputs();
+  surroundings_.inputs.load_experiment(briefing_);
   const Experiment& experiment = surroundings_.inputs.experiment();
-  const Traffic* const traffic = surroundings_.inputs.traffic();
   FlowsSource flows;
-  if (traffic) flows = [this](const auto&... arguments) { traffic_files_->pieces(arguments...); };
+  if (experiment.traffic) flows = [this](const auto&... arguments) { traffic_files_->pieces(arguments...); };
   files_.emplace(
       surroundings_.state / RunFolder(briefing_.run.id).blobs(),
       [this](ByteView question) { return ask(question); }, std::move(flows),
@@ -122,6 +126,9 @@ void PartitionSession::build(FetchedCheckpoint* checkpoint) {
   }
   run_->keep_shape(briefing_.shape, briefing_.parks_bodies);
   run_->cut_at(surroundings_.inputs.cut());
+  loading_ = {};
+  load_inputs();
+  const Traffic* const traffic = surroundings_.inputs.traffic();
   if (traffic) traffic_files_.emplace(experiment, run_->plan().topology, *traffic);
   const auto saved = checkpoint ? decode_partition(run_->plan(), checkpoint->chunks(), checkpoint->pages())
                                 : SavedPartition{};
@@ -275,6 +282,7 @@ void PartitionSession::close(std::function<void()> closed) {
   surroundings_.warmer.keep_for(0s);
   links_->close();
   const auto end_run = [this] {
+    loading_ = {};
     run_.reset();
     carrier_.reset();
   };

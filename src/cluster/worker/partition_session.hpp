@@ -83,6 +83,7 @@ class PartitionSession final : public Session {
   std::atomic<double> guest_cpu_s_ = 0;
 
   // Made on the thread.
+  std::future<void> loading_;   // of the flows
   std::exception_ptr failure_;  // of the run, which is then good for nothing
   std::optional<TrafficFiles> traffic_files_;
   std::optional<FileCache> files_;
