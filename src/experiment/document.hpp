@@ -52,6 +52,13 @@ void overlay(Document& base, const Document& changes);
 // whole. A key that is there may itself have dots.
 void apply_override(Document& root, const std::string& assignment);
 
+// Ends an assignment that a sweep compares with others of its key, and so may remove what was never given.
+inline constexpr const char* kVariedMark = " # varied";
+
+// Throws InputError if a change has removed a variable, a var or a sysctl that was not there, and that no
+// variant or scenario of the `original` gives either.
+void refuse_idle_removals(const Document& changed, const Document& original);
+
 // Whether it picks or changes a variant or a scenario, and so applies before those do.
 bool is_about_choices(std::string_view assignment);
 

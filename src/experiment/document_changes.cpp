@@ -20,7 +20,7 @@ using Kind = Document::Kind;
 
 void replace(Document& target, Document value) {
   value.key = target.key;
-  value.had_value = target.had_value || target.kind != Kind::kAbsent;
+  value.had_value |= target.had_value || target.kind != Kind::kAbsent;
   target = std::move(value);
 }
 
@@ -78,7 +78,10 @@ void flatten_sysctls(std::list<Document> entries, const std::string& prefix, std
       continue;
     }
     flat.remove_if([&](const Document& earlier) {
-      return earlier.key == entry.key || (is_removal(entry) && earlier.key.starts_with(entry.key + '.'));
+      const bool goes =
+          earlier.key == entry.key || (is_removal(entry) && earlier.key.starts_with(entry.key + '.'));
+      entry.had_value |= goes && (earlier.had_value || !is_removal(earlier));
+      return goes;
     });
     flat.push_back(std::move(entry));
   }
@@ -167,7 +170,35 @@ void assign(Document& root, std::span<const std::string_view> keys, Document val
   join_spellings(root);
 }
 
+void mark_as_given(Document& value) {
+  value.had_value = true;
+  std::ranges::for_each(value.children, mark_as_given);
+}
+
+// Any name may be a variable's or a sysctl's, so no reader can tell a slip by that.
+bool holds_free_names(const Document& node) {
+  return has_entries(node) && (node.key == "env" || node.key == "sysctl" || node.key == "vars");
+}
+
+bool gives(const Document& node, const Document& map, const std::string& name) {
+  return std::ranges::any_of(node.children, [&](const Document& part) {
+    if (node.key != map.key || !holds_free_names(node)) return gives(part, map, name);
+    return !is_removal(part) && (part.key == name || part.key.starts_with(name + '.'));
+  });
+}
+
 }  // namespace
+
+void refuse_idle_removals(const Document& changed, const Document& original) {
+  for (const Document& part : changed.children) {
+    if (!holds_free_names(changed)) {
+      refuse_idle_removals(part, original);
+    } else if (is_removal(part) && !part.had_value && !gives(original, changed, part.key)) {
+      throw InputError("{}: {} in {} is removed, but was never given.\nCheck its spelling, or leave it out.",
+                       part.origin, part.key, changed.key);
+    }
+  }
+}
 
 void overlay(Document& base, const Document& changes) {
   for (const Document& change : changes.children) {
@@ -204,6 +235,7 @@ void apply_override(Document& root, const std::string& assignment) {
   if (trim(std::string_view(assignment).substr(equals + 1)).empty())
     throw InputError("{}: the value is missing.\nGive one, or null to remove the key.", origin);
   Document value = parse_value(assignment.substr(equals + 1), origin);
+  if (assignment.ends_with(kVariedMark)) mark_as_given(value);
   if (is_removal(value) && keys.size() > 1 && holds_choices(keys[0])) {
     Document& choices = root.entry(keys[0]);
     std::span<const std::string_view> parts = std::span(keys).subspan(1);

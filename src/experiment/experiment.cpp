@@ -79,6 +79,7 @@ std::vector<std::string> apply_changes(Document& document, const std::vector<std
   }
   const Document variants = document.entry("variants");
   const Document scenarios = document.entry("scenarios");
+  const Document original = document;
   const Document programs = Document(document).entry("programs");
   auto declared = read_vars(Setting(document)["vars"]);
   apply_chosen(document, "variant");
@@ -89,6 +90,7 @@ std::vector<std::string> apply_changes(Document& document, const std::vector<std
   for (const std::string& assignment : overrides) {
     if (!is_about_choices(assignment)) apply_override(document, assignment);
   }
+  refuse_idle_removals(document, original);
   std::vector<std::string> added;
   for (const auto& [name, value] : read_vars(Setting(document)["vars"])) {
     const auto old = declared.find(name);

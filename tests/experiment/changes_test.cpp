@@ -127,6 +127,27 @@ TEST_F(ChangedFile, a_parameter_or_a_rate_may_be_removed_unless_that_can_only_be
   EXPECT_THAT(refusal_with({rates, "switch.by_rate.100Gpbs=null"}), Says("100Gpbs"));
 }
 
+TEST_F(ChangedFile, a_variable_or_sysctl_that_nothing_gives_is_not_removed) {
+  for (const std::string map : {"programs.0.env.", "host.linux.sysctl.net.core.", "vars."}) {
+    const auto after_giving = [&](const std::string& change) {
+      return refusal_with(
+          {"host.stack=linux", "programs.0.env.USED='{somaxconn}'", map + "somaxconn=1", change});
+    };
+    EXPECT_THAT(after_giving(map + "somaxcon=null"), Says("somaxcon", "never given"));
+    EXPECT_THAT(after_giving(map + "somaxconn=null"), testing::Not(Says("never given")));
+    EXPECT_THAT(after_giving(map + "other=null" + kVariedMark), testing::Not(Says("never given")));
+  }
+  const std::string file = small_with(R"(
+host: {stack: linux}
+variants: {plain: {}, ecn: {host: {linux: {sysctl: {net.ipv4.tcp_ecn: 1}}}}}
+scenarios:
+  right: {host: {linux: {sysctl: {net/ipv4/tcp_ecn: null}}}}
+  wrong: {host: {linux: {sysctl: {net.ipv4.tcp_enc: null}}}}
+)");
+  EXPECT_THAT(refusal(file, {"variant=plain", "scenario=right"}), testing::Not(Says("never given")));
+  EXPECT_THAT(refusal(file, {"variant=ecn", "scenario=wrong"}), Says("tcp_enc", "never given"));
+}
+
 TEST_F(ChangedFile, a_key_is_changed_in_any_of_its_spellings) {
   const std::string file = small_with(R"(
 host:
