@@ -109,6 +109,7 @@ void NewBytes::check_ends(VirtualTime end) {
     uint64_t finished_bytes = 0;
     double begun_bytes = 0;      // an endless flow has 2^40
     bool may_have_come = false;  // datagrams came from the sender of one, after its start
+    bool is_ahead = false;       // of one that is unfinished, and after the interval of the newest report
   };
   std::map<HostId, Flows> flows_to;
   for (const auto& [id, host] : hosts_) {
@@ -120,11 +121,14 @@ void NewBytes::check_ends(VirtualTime end) {
   for_each_flow(context_.experiment.traffic.value(), [&](const Flow& flow) {
     const auto to = flows_to.find(host_of(flow.dst));
     if (to == flows_to.end() || flow.is_inside()) return;
-    if (flow.id < is_done_.size() && is_done_[flow.id]) to->second.finished_bytes += flow.bytes;
+    const bool is_done = flow.id < is_done_.size() && is_done_[flow.id];
+    if (is_done) to->second.finished_bytes += flow.bytes;
     if (flow.start < to->second.until) to->second.begun_bytes += static_cast<double>(flow.bytes);
-    const auto& senders = hosts_[to->first].awaits_until;
-    const auto sender = senders.find(host_of(flow.src));
-    to->second.may_have_come |= sender != senders.end() && flow.start < sender->second;
+    const Host& host = hosts_[to->first];
+    const auto sender = host.awaits_until.find(host_of(flow.src));
+    if (sender == host.awaits_until.end() || flow.start >= sender->second) return;
+    to->second.may_have_come = true;
+    to->second.is_ahead |= !is_done && sender->second > host.newest + context_.experiment.measure.interval;
   });
   for (const auto& [id, flows] : flows_to) {
     Host& host = hosts_[id];
@@ -133,6 +137,7 @@ void NewBytes::check_ends(VirtualTime end) {
     const bool may_lack = flows.may_have_come && static_cast<double>(known) < flows.begun_bytes;
     host.lacks_end = !host.unfinished_row.empty() ||
                      (has_crashed && (is_short || (host.has_rows && may_lack))) ||
+                     (host.has_rows && may_lack && flows.is_ahead && !is_short) ||
                      (host.reported == 0 && !host.has_ring && may_lack);
     if (is_short && !host.lacks_end) {
       distrust(id, fmt::format("lacks {} bytes of its finished flows. Flush each row",

@@ -39,7 +39,7 @@ for _ in range(100):
         sock.recv(1000)
         text += str(time.monotonic_ns()) + ",1,9000,9000,1000\\n"
 print(text[:%d], end="", file=file, flush=True)
-if sys.argv[1] == "0":
+if sys.argv[1] == "0" and %s:
     print(0, time.monotonic_ns(), sep=",", file=open("completions.csv", "a"), flush=True)
 time.sleep(1)
 """
@@ -83,12 +83,13 @@ def test_a_crash_loses_no_goodput(lab, guest, cpu):
     assert total(output.table("goodput.csv")) == sum(size for _, _, size, _ in flows)
 
 
-@pytest.mark.parametrize("kept_rows, more_bytes, has_known", [(50, 7, True), (50, 0, False), (0, 0, False)])
-def test_a_report_without_its_end_leaves_cells_empty(lab, kept_rows, more_bytes, has_known):
+@pytest.mark.parametrize("kept_rows, more_bytes, finishes, has_known", [
+    (50, 7, True, True), (50, 0, True, False), (0, 0, True, False), (50, 0, False, True)])
+def test_a_report_without_its_end_leaves_cells_empty(lab, kept_rows, more_bytes, finishes, has_known):
     (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n1,0,100000,0\n")
     kept = kept_rows * len("1000000000000,1,9000,9000,1000\n") + more_bytes
-    own = program("0-1", "/usr/bin/python3", "-c", LAZY_PLAYER % kept, "{index}", "{flows}")
-    output = lab.run(experiment(own, traffic={"file": "flows.csv"},
+    own = program("0-1", "/usr/bin/python3", "-c", LAZY_PLAYER % (kept, finishes), "{index}", "{flows}")
+    output = lab.run(experiment(own, traffic={"file": "flows.csv"}, stop="10ms",
                                 measure={"goodput": 0, "interval": "100us"}))
     cells = [row["bytes"] for row in output.table("goodput.csv")]
     assert len(cells) >= 10 and not any(cells[5:]) and all(cells[:4]) == has_known
