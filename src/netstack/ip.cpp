@@ -81,13 +81,29 @@ Draft Ip::draft_copy(uint32_t destination, const uint8_t* packet, uint32_t bytes
     send_fragments(draft, options);
     return discard(draft);
   }
-  if (tap) tap->on_sent({draft.packet, draft.bytes, Inbound::Origin::kLoopback}, options.sender);
   const auto bytes = static_cast<uint16_t>(draft.bytes);
-  if (is_instant(draft, options.sender))
-    return loopback_.push({{.time = now(), .bytes = bytes}, draft.packet});
   const uint8_t priority = tos_priority(header_at<IpHeader>(draft.packet).tos);
-  nic_.egress(egress_of(draft, options.sender))
-      .send({options.sender, name_of(draft), bytes, priority, options.stamped}, options.not_before);
+  const nic::Outbound packet{options.sender, name_of(draft), bytes, priority, options.stamped};
+  if (!is_instant(draft, options.sender))
+    return send_past_tap(egress_of(draft, options.sender), packet, options.not_before);
+  announce(packet, true);
+  loopback_.push({{.time = now(), .bytes = bytes}, draft.packet});
+}
+
+// As on Linux, the tap lies behind the pacing.
+[[gnu::noinline]] void Ip::send_past_tap(uint32_t egress, const nic::Outbound& packet,
+                                         VirtualTime not_before) {
+  if (tap && not_before > now()) return nic_.egress(egress).send_and_announce(packet, not_before);
+  announce(packet, egress >= nic::Sender::kInside);
+  nic_.egress(egress).send(packet, not_before);
+}
+
+void Ip::announce(const nic::Outbound& packet, bool stays_inside) {
+  if (!tap) return;
+  const auto* sender = static_cast<const Endpoint*>(packet.sender);
+  if (!stays_inside)
+    return tap->on_sent({nic_.pool().data(packet.buffer), packet.bytes, Inbound::Origin::kLink}, sender);
+  tap->on_sent({context_.port.at(packet.buffer), packet.bytes, Inbound::Origin::kLoopback}, sender);
 }
 
 [[gnu::noinline]] void Ip::carry(const nic::Outbound& packet, VirtualTime last_bit) {

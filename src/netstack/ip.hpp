@@ -226,14 +226,14 @@ class Ip final : private nic::Outlet {
   void send(const Draft& draft, const SendOptions& options = {}) {
     if (draft.buffer == TransmitPool::kNone) [[unlikely]]
       return send_from_arena(draft, options);
-    if (tap) [[unlikely]]
-      tap->on_sent({draft.packet, draft.bytes, Inbound::Origin::kLink}, options.sender);
     const uint8_t priority = tos_priority(header_at<IpHeader>(draft.packet).tos);
     const uint32_t egress =
         options.sender ? options.sender->egress : nic_for(header_at<IpHeader>(draft.packet).source);
-    nic_.egress(egress).send(
-        {options.sender, draft.buffer, static_cast<uint16_t>(draft.bytes), priority, options.stamped},
-        options.not_before);
+    const nic::Outbound packet{options.sender, draft.buffer, static_cast<uint16_t>(draft.bytes), priority,
+                               options.stamped};
+    if (tap) [[unlikely]]
+      return send_past_tap(egress, packet.copy(), options.not_before);
+    nic_.egress(egress).send(packet, options.not_before);
   }
 
   // An arena draft that would fit the link was made for a next hop on this host, whatever its header says.
@@ -293,6 +293,8 @@ class Ip final : private nic::Outlet {
     return sender ? sender->egress : egress_for(header.source, header.destination);
   }
   void carry(const nic::Outbound& packet, VirtualTime last_bit) override;
+  void announce(const nic::Outbound& packet, bool stays_inside) override;
+  void send_past_tap(uint32_t egress, const nic::Outbound& packet, VirtualTime not_before);
   void send_from_arena(const Draft& draft, const SendOptions& options);
   void send_fragments(const Draft& whole, SendOptions options);
 

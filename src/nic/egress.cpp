@@ -85,6 +85,11 @@ void Egress::set_rate(Rate rate) {
   enqueue(packet);
 }
 
+[[gnu::noinline]] void Egress::send_and_announce(const Outbound& packet, VirtualTime not_before) {
+  if (packet.sender) packet.sender->unsent_bytes += packet.bytes;
+  hold(packet, not_before, true);
+}
+
 void Egress::forget(Sender& sender) {
   const auto disown = [&](Outbound& packet) {
     if (packet.sender == &sender) packet.sender = nullptr;
@@ -178,11 +183,11 @@ VirtualTime Egress::delayed(VirtualTime time, VirtualTime& last_ready) {
   return nic_.draws() ? time + nic_.draws()->tx_delay(time, last_ready) : time;
 }
 
-[[gnu::noinline]] void Egress::hold(const Outbound& packet, VirtualTime not_before) {
+[[gnu::noinline]] void Egress::hold(const Outbound& packet, VirtualTime not_before, bool is_announced) {
   const VirtualTime ready = delayed(context_.now(), last_ready_);
   const bool counted = not_before <= ready;
   if (counted) count(packet);
-  held_.push_back({std::max(ready, not_before), holds_++, packet, counted});
+  held_.push_back({std::max(ready, not_before), holds_++, packet, counted, is_announced});
   std::push_heap(held_.begin(), held_.end(), is_later);
   if (held_[0].until < held_timer_.when()) context_.timers.arm(held_timer_, held_[0].until);
 }
@@ -192,6 +197,7 @@ void Egress::release_held(VirtualTime now) {
     std::pop_heap(held_.begin(), held_.end(), is_later);
     const Held& held = held_.back();
     if (!held.counted) count(held.packet);
+    if (held.is_announced) nic_.inside().announce(held.packet, number_ >= Sender::kInside);
     enqueue(held.packet);
     held_.pop_back();
   }

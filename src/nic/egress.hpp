@@ -60,6 +60,9 @@ class Outlet {
  public:
   virtual void carry(const Outbound& packet, VirtualTime last_bit) = 0;
 
+  // Of any Egress: see send_and_announce().
+  virtual void announce(const Outbound& packet, bool stays_inside) = 0;
+
  protected:
   ~Outlet() = default;
 };
@@ -94,6 +97,9 @@ class Egress {
 
   // The packet joins its queue after tx_delay, and not before `not_before`.
   void send(const Outbound& packet, VirtualTime not_before = kTimeZero);
+
+  // For a packet whose time is yet to come. The NIC's Outlet hears of it when it joins its queue.
+  void send_and_announce(const Outbound& packet, VirtualTime not_before);
 
   // For a sender that is going away. Its packets still leave.
   void forget(Sender& sender);
@@ -168,6 +174,7 @@ class Egress {
     uint64_t order;
     Outbound packet;
     bool counted;  // in its queue's bytes: a packet that waits for its own time pushes nobody else back
+    bool is_announced;
   };
 
   Backlog& backlog_of(const Sender* sender, uint32_t priority) {
@@ -189,7 +196,7 @@ class Egress {
   void make_common(uint32_t priority, Backlog& backlog);
 
   static bool is_later(const Held& first, const Held& second);
-  void hold(const Outbound& packet, VirtualTime not_before);
+  void hold(const Outbound& packet, VirtualTime not_before, bool is_announced = false);
   void release_held(VirtualTime now);
   void enqueue(const Outbound& packet);
   void add_slot();

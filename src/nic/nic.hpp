@@ -78,6 +78,7 @@ class Nic {
 
   // The egresses inside the host lead here.
   void set_inside(Outlet& outlet) { inside_ = &outlet; }
+  Outlet& inside() { return *inside_; }
 
   // For Sender::on_departure. 0 if the packet is on its way out now, and otherwise a ticket for on_stamp.
   uint64_t await_stamp(Sender& sender, uint32_t egress, uint32_t priority);

@@ -8,6 +8,7 @@
 #include "runtime/fs/huge_pages.hpp"
 #include "runtime/procfs/core_files.hpp"
 #include "runtime/sched/cores.hpp"
+#include "runtime/sched/host_faults.hpp"
 #include "runtime/sched/scheduler.hpp"
 #include "runtime/sched/start_up.hpp"
 #include "runtime/time/clocks.hpp"
@@ -151,11 +152,10 @@ void print_statistics(Printer& out) {
     out << "cpu" << core;
     print_times(since_boot(), idle_since_boot(core));
   }
-  const Cores* cores = this_host().cores;
-  out << "intr 0\nctxt " << (cores ? cores->admissions() : this_core().turns()) << "\nbtime "
+  const SchedulerCounts counts = HostFaults::counts_since_boot();
+  out << "intr 0\nctxt " << counts.switches << "\nbtime "
       << kRealtimeStartSeconds - std::chrono::ceil<std::chrono::seconds>(config().uptime).count();
-  out << "\nprocesses " << this_host().threads_created << "\nprocs_running " << running_threads()
-      << "\nprocs_blocked 0\n";
+  out << "\nprocesses " << counts.threads << "\nprocs_running " << running_threads() << "\nprocs_blocked 0\n";
 }
 
 void print_load(Printer& out) {

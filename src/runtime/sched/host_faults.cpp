@@ -11,6 +11,17 @@
 
 namespace slowlight::runtime {
 
+static SchedulerCounts counts_of_all_lives() {
+  const Host& host = this_host();
+  return {host.cores ? host.cores->admissions() : host.core.turns(), host.threads_created};
+}
+
+SchedulerCounts HostFaults::counts_since_boot() {
+  const SchedulerCounts all = counts_of_all_lives();
+  const SchedulerCounts before = this_host().faults ? this_host().faults->before_restart_ : SchedulerCounts{};
+  return {all.switches - before.switches, all.threads - before.threads};
+}
+
 HostFaults::HostFaults(const contract::Outages& outages)
     : pauses_(outages.pauses), crashes_(outages.crashes) {
   timers().set_pauses(pauses_);
@@ -101,6 +112,7 @@ void HostFaults::restart() {
   nic.discard_waiting();
   nic.reset_totals();
   nic.mute(false);
+  before_restart_ = counts_of_all_lives();
   if (Rdma* rdma = this_host().rdma) rdma->reset_counts();
   schedule_programs();
 }

@@ -14,10 +14,17 @@
 
 namespace slowlight::runtime {
 
+struct SchedulerCounts {
+  uint64_t switches = 0, threads = 0;
+};
+
 class HostFaults {
  public:
   // Before the programs are scheduled, so that a fault at their time comes first.
   explicit HostFaults(const contract::Outages& outages);
+
+  // Of the running host, which need have no faults.
+  static SchedulerCounts counts_since_boot();
 
   // Also for the events at a pause's very end. CPU times cannot be read meanwhile.
   bool is_pausing() const { return is_pausing_; }
@@ -37,6 +44,7 @@ class HostFaults {
   void on_crash_timer(VirtualTime);
 
   std::span<const Period> pauses_, crashes_;  // that are not over
+  SchedulerCounts before_restart_;
   bool is_off_ = false;
   bool is_pausing_ = false;
   bool will_start_programs_ = false;  // which counts as one that is alive

@@ -104,6 +104,20 @@ def test_paced_datagrams_stand_still_in_a_pause_and_keep_their_pace_after_it(lab
     assert paused[-1] == pytest.approx(plain[-1] + 2 * MS, abs=12_000)
 
 
+def test_a_packet_socket_sees_paced_datagrams_when_they_leave(lab):
+    build(lab, SENDER)
+    watch = """
+        import socket, struct
+        tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, 0x0300)
+        tap.setsockopt(socket.SOL_SOCKET, 35, 1)  # SO_TIMESTAMPNS
+        for _ in range(400):
+            print(struct.unpack("qq", tap.recvmsg(1, 99)[1][0][2])[1])"""
+    output = lab.run(pair(python(0, watch), program(0, "./node", start="10ms"), program(1, GUEST, "sink"),
+                          stop="30ms"))
+    for (stamp,), arrival in zip(numbers(output, 0), numbers(output, 1), strict=True):
+        assert 0 < arrival[2] - stamp < 10_000
+
+
 @pytest.mark.parametrize("stack", STACKS)
 def test_a_packet_that_has_not_reached_the_nic_waits_for_the_end_of_a_pause(lab, stack):
     output = lab.run(to_sink("source", 1, 5 * MS, host={"stack": stack, "tx_delay": "100us"},
@@ -173,6 +187,14 @@ def test_an_rdma_port_counts_anew_after_a_crash(lab):
                           faults=fault(0, "crash", at="3s", until="4s")))
     before, after, anew = numbers(output, 0)
     assert before == anew == [0] and after > [0]
+
+
+@pytest.mark.parametrize("host", [{}, {"cpu": "counted", "cores": 2}])
+def test_the_scheduler_counts_anew_after_a_crash(lab, host):
+    script = "grep -E '^(ctxt|processes)' /proc/stat | cut -d ' ' -f 2; for i in $(seq 50); do sleep 0; done"
+    output = lab.run(pair(shell(0, script), host=host, faults=fault(0, "crash", at="3s", until="4s")))
+    switches, processes, switches_anew, processes_anew = (row[0] for row in numbers(output, 0))
+    assert processes_anew == processes and switches_anew < switches + 50
 
 
 RANKS = """num_ranks 4
