@@ -28,6 +28,24 @@ Open MPI's event loop, which polls between `rdtsc` and `clock_gettime`, met the 
 
 A program that brackets long work in this way and never divides is stopped too. Computations of under 131,072 instructions may pass unseen; a real machine would measure those poorly as well.
 
+## A true rate
+
+The rule above missed short computations and late ones, and stopped a program that only stamps. All three came from guessing whether a program will divide.
+Now the rate is made true wherever that can be done, and the rule only looks at what is left.
+
+After a pair and a computation, the next `rdtsc` keeps the first one's distance from its clock's read. If the clock is still to be read, it is taken to come as far away as in the first pair.
+No virtual time moves, and no clock's value, so a program that only stamps loses nothing but 20 ns of a stamp's precision. That is the second option above, with two things that it lacked:
+
+- It applies only after 4,096 instructions without a wait, which the slices' counter tells exactly. No loop that is skipped has so long a round, so skipping need not follow the pairs.
+- Three reads in a row are left as they are, since `rdtsc, clock, rdtsc` is right by its mean, and nothing says which two of them are meant.
+
+The first version still gave 3,000 µs in the plainest case. The dynamic loader's last `rdtsc` comes straight before `main`, and made three reads of the first pair. The loader's reads are now passed over.
+
+**With `gettimeofday` no such fix exists.** The four reads take 30 ns, so the two clock reads are nearly always equal, and no value of the counter gives a rate with a divisor of zero.
+A rate to 0.1% needs a millisecond between them. A program that stamps makes the very same calls as one that divides, so one of three things must be done to both:
+charge the computation, which lets a guess move virtual time; let the clock run ahead, which spoils every timestamp and deadline after it; or fail.
+No costs of the reads help, short of a millisecond each. The run still fails, so `stamps-around-work-fail-the-run` stays open for that clock alone.
+
 ## Start-up
 
 A counted program's start-up was free until it read a clock. Each fix added a kind of clock, and files' stamps remained, since counting them ends start-up at a log's first line.
@@ -43,7 +61,7 @@ A counted kernel's interrupts first weighed half a usual thread, so that two thr
 ## The rules in full
 
 A loop that doubles its own work until that takes some time cannot end, and fails the run, naming `host.cpu: counted`. .NET 7 and 8 need that setting.
-So does a program that finds the rate of `rdtsc` across a computation, as eRPC does: the run fails if that rate could be off by 0.1%. A rate that is found across a sleep, or a loop that reads the clock, is true.
+So does a program that finds the rate of `rdtsc` across a computation, if that rate could still be off by 0.1%. A rate that is found across a sleep, or a loop that reads the clock, is true.
 A rate is taken to be measured where `rdtsc` stands within four calls of a clock's read, the first eight times for each `rdtsc` instruction, since Java's and Go's runtimes stamp their events with both.
 The computation must have some 100,000 instructions, or a million if other calls part the reads. A real machine would measure a shorter one poorly too.
 

@@ -13,8 +13,8 @@ static void execute(long instructions) {
 }
 
 // STEPS has two reads of each kind, if the rate matters: r for rdtsc, and c for a clock or t for the time of
-// day. Between them w works, b works briefly, s sleeps, p makes a call, and l loops on the clock. Prints the
-// rate in MHz.
+// day. Between them w works, b works briefly, i for an instant, s sleeps, p makes a call, and l loops on the
+// clock. 0 forgets earlier reads. Prints the rate in MHz.
 static void calibrating(void) {
   long cycles = 0, ns = 0;
   for (const char* step = getenv("STEPS"); *step; ++step) {
@@ -24,6 +24,8 @@ static void calibrating(void) {
     if (*step == 't' && gettimeofday(&day, NULL) == 0) ns = (day.tv_sec * 1000000 + day.tv_usec) * 1000 - ns;
     if (*step == 'w') execute(10000000);
     if (*step == 'b') execute(300000);
+    if (*step == 'i') execute(5000);
+    if (*step == '0') cycles = ns = 0;
     if (*step == 's') usleep(5000);
     if (*step == 'p') getppid();
     if (*step != 'l') continue;

@@ -125,6 +125,7 @@ bool load(const Arguments& arguments, ElfImage& program, ElfImage& loader) {
                       .rsp = build_initial_stack(arguments, program, loader.bias()),
                       .flags = kInitialFlags};
   process.start_up.loader_entry = loader.file() ? loader.entry() : 0;
+  thread.calibration = {};
   thread.resident = {};
   thread.resident.load();
   if (this_host().debugged) debug::report_started();

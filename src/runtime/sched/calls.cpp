@@ -246,8 +246,8 @@ void read_tsc(Thread& thread) {
   charge_fruitless_call(Intent::kUnknown);
   if (this_host().is_counted) note_counted_call(this_host().spin, thread.price);
   if (this_host().cores) thread.starving.draw_steps(thread);
-  thread.calibration.note(thread, CalibrationWatch::Read::kCounter, now());
-  const uint64_t ticks = tsc_at(since_boot());
+  const Duration lead = thread.calibration.note(thread, CalibrationWatch::Read::kCounter, now());
+  const uint64_t ticks = tsc_at(since_boot() + lead);
   thread.registers.rax = static_cast<uint32_t>(ticks);
   thread.registers.rdx() = ticks >> 32;
   if (this_host().debugged) debug::report(DebugEvent::Kind::kReturn);

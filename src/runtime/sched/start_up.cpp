@@ -29,12 +29,6 @@ void cut_start_up(uint32_t program, bool may_last) {
   }
 }
 
-// The dynamic loader times itself, and shows the program none of that.
-bool is_in_loader(const Thread& thread) {
-  const Mapping* loader = current.space->find(thread.process->start_up.loader_entry);
-  return loader && loader == current.space->find(thread.registers.rip);
-}
-
 bool has_live_child(const Process& parent) {
   for (const Process& process : this_host().processes) {
     if (process.parent == &parent && process.state != Process::State::kZombie) return true;
@@ -125,6 +119,11 @@ void begin_start_up(Process& process, bool plays_flows) {
 
 void note_look_at_clock(Thread& thread) {
   free_until() == FreeUntil::kNetwork ? end_timeless_calls(thread) : end_start_up(thread);
+}
+
+bool is_in_loader(const Thread& thread) {
+  const Mapping* loader = current.space->find(thread.process->start_up.loader_entry);
+  return loader && loader == current.space->find(thread.registers.rip);
 }
 
 void note_rdtsc_in_start_up(Thread& thread) {

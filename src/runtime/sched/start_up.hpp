@@ -26,6 +26,9 @@ void note_look_at_clock(Thread& thread);
 
 // ---- At any time.
 
+// The dynamic loader times itself, and shows the program none of that.
+bool is_in_loader(const Thread& thread);
+
 inline bool is_timeless(const Thread& thread) {
   return __builtin_expect(this_host().may_be_timeless, 0) != 0 && thread.process->start_up.is_timeless;
 }

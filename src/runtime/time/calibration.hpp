@@ -1,11 +1,14 @@
-// A program may find the rate of rdtsc by reading it and a clock on both sides of a computation. On a free
-// CPU only those four reads take time. If one pair lies inside the other, a call parts one, or the clock
-// shows only whole microseconds, the rate comes out several times wrong, and with it every time that the
-// program converts. No values of the reads could be right for all the ways to use them, so such a run fails.
+// A program may find the rate of rdtsc by reading it and a clock, as a *pair*, on both sides of a
+// computation. On a free CPU only those four reads take time. If one pair lies inside the other, their own
+// instants would give a rate that is three times wrong, and with it every time that the program converts.
 //
-// A program finds the rate before it uses the counter. Java's and Go's runtimes stamp their events with both,
-// by one rdtsc instruction, and make every order of reads by chance. So only an instruction's first few pairs
-// are followed.
+// So the rdtsc after such a computation keeps its distance from the clock's read: it shows an instant a call
+// or two from its own, as a real one that is not fenced may. No time passes for that, and no clock is
+// touched.
+//
+// That cannot help if the clock shows only whole microseconds, or the calls amid the reads differ. Such a run
+// fails. But Java's and Go's runtimes stamp their events with both, by one rdtsc instruction, and make every
+// order of reads by chance. So only an instruction's first few pairs can fail it.
 #pragma once
 
 #include <array>
@@ -41,29 +44,46 @@ class CalibrationWatch {
     if (++calls_ > kCallsInPairMax) last_ = Read::kNone;
   }
 
-  // Once the read has been paid for.
-  void note(const Thread& thread, Read read, VirtualTime time) {
+  // Once the read has been paid for. Returns how far ahead of `time` a counter's value is to be.
+  Duration note(const Thread& thread, Read read, VirtualTime time) {
     const Read before = std::exchange(last_, read);
-    if (has_pair_ || before == Read::kCounter || read == Read::kCounter) [[unlikely]]
-      follow(thread, before, time);
+    Duration lead{};
+    if (stage_ != Stage::kNone || before == Read::kCounter || read == Read::kCounter) [[unlikely]]
+      lead = follow(thread, before, time);
     calls_ = 0;
     last_at_ = time;
+    return lead;
   }
 
  private:
   static constexpr int kCallsInPairMax = 4;
 
-  void follow(const Thread& thread, Read before, VirtualTime time);
+  enum class Stage : uint8_t { kNone, kPaired, kComputed };  // the last also made one read after that
+  enum class Length : uint8_t { kNone, kBrief, kSlice, kLong };
+
+  struct Pair {
+    VirtualTime end;
+    Duration gap{};       // between its reads
+    Duration distance{};  // of what the counter showed, from the clock's read
+    int64_t instructions = 0;
+    bool is_coarse = false;     // the clock is gettimeofday
+    bool is_of_three = false;   // its first read ended another pair, so either may be meant
+    bool is_suspected = false;  // see PairedReads
+  };
+
+  Duration follow(const Thread& thread, Read before, VirtualTime time);
+  Length computed_since_pair(const Thread& thread, VirtualTime time, bool is_near) const;
+  void check_rate(const Pair& closing, Duration cost) const;
 
   Read last_ = Read::kNone;
-  uint8_t calls_ = 0;          // since then
-  bool has_pair_ = false;      // of reads of both kinds in a row, since which there was at most one more
-  bool has_computed_ = false;  // and then made that one
-  bool was_long_ = false;      // that computation
-  Read first_ = Read::kNone, second_ = Read::kNone;
-  VirtualTime last_at_, paired_at_;
-  Duration gap_{};            // between the pair's reads
-  uint64_t instruction_ = 0;  // the address after its last rdtsc
+  uint8_t calls_ = 0;  // since then
+  Stage stage_ = Stage::kNone;
+  Length computed_ = Length::kNone;
+  bool keeps_distance_ = false;
+  VirtualTime last_at_;
+  VirtualTime counter_shown_;  // last
+  uint64_t instruction_ = 0;   // the address after its last rdtsc
+  Pair pair_;
 };
 
 }  // namespace slowlight::runtime

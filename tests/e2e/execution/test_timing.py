@@ -33,25 +33,33 @@ def test_across_a_free_computation_it_is_true_or_the_run_names_the_remedy(lab, s
     draw, (first, second) = random.Random(seed), PAIRS[seed]
     settings = calibrating([first + draw.choice(["w", "pw", "wp"]) + second], cores=draw.choice([1, 4]),
                            call_cost=draw.choice(["2ns", "10ns", "1us"]))
-    if first == second and "c" in first:
+    if "c" in first:
         assert float(lab.run(settings).text(0)) == pytest.approx(2500, rel=0.001)
     else:
         assert "Set host.cpu: counted" in lab.run(settings, status=1).summary["reason"]
 
 
-@pytest.mark.parametrize("steps, status", [("rcrc" * 4 + "rcwcr", 0), ("crsrccrwrc", 1),
-                                           ("ccrwrc", 1), ("crcwcr", 1)])
+@pytest.mark.parametrize("work", "ibw")
+@pytest.mark.parametrize("host", [{}, {"cores": 2}], ids=str)
+def test_it_is_true_across_any_computation_and_after_any_stamps(lab, work, host):
+    steps = [stamps + "0" + first + work + second for first, second in PAIRS if "c" in first
+             for stamps in ("", "crs" * 10)]
+    assert rates(lab.run(calibrating(steps, **host))) == [2500] * len(steps)
+
+
+@pytest.mark.parametrize("steps, status", [("rtrt" * 4 + "rtwtr", 0), ("trsrttrwrt", 1),
+                                           ("ttrwrt", 1), ("crcwcr", 1)])
 def test_an_instruction_that_stamps_events_is_not_suspected(lab, steps, status):
     lab.run(calibrating([steps]), status=status)
 
 
 @pytest.mark.parametrize("steps, status", [("tprbtpr", 0), ("tprwtpr", 1), ("trbtr", 1), ("rpcbcr", 0),
-                                           ("crbrpc", 0), ("crbrc", 1)])
+                                           ("crbrpc", 0), ("trbrt", 1)])
 def test_nor_is_a_computation_that_is_short_between_parted_reads(lab, steps, status):
     lab.run(calibrating([steps]), status=status)
 
 
-@pytest.mark.parametrize("steps", ["cprwrc", "crwrpc", "cpprwcr", "rcwrpc"])
+@pytest.mark.parametrize("steps", ["cprwrc", "crwrpc", "tpprwtr", "rcwrpc"])
 def test_so_it_does_if_calls_part_the_reads(lab, steps):
     assert "Set host.cpu: counted" in lab.run(calibrating([steps]), status=1).summary["reason"]
 
