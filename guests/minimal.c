@@ -19,7 +19,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { kPayloadBytes = 1400, kBatchPackets = 16, kTimeoutNsMin = 200000 };
+enum { kPayloadBytesMax = 65536, kBatchPackets = 16, kTimeoutNsMin = 200000 };
 
 // A sender that hears nothing sends a probe behind its data, and goes back only if that finds a gap.
 enum { kData, kProbe, kAck, kGap };
@@ -39,16 +39,16 @@ struct flow {
 struct packet {
   uint32_t flow, kind;
   int64_t offset;  // of the payload; in an acknowledgement, of the first byte that is missing
-  char payload[kPayloadBytes];
+  char payload[kPayloadBytesMax];
 };
-enum { kHeaderBytes = sizeof(struct packet) - kPayloadBytes };
+enum { kHeaderBytes = sizeof(struct packet) - kPayloadBytesMax, kIpAndUdpBytes = 28 };
 
 static struct flow* flows;  // by start time, and so by id
 static size_t flow_count;
 static int sock, sender_reports, first_port = 7000, is_on_loopback;
 static FILE *completions, *starts;  // the second only if some flow of the run waits
 static FILE* new_bytes;             // only under Slowlight
-static int64_t load_from_ns, load_to_ns;
+static int64_t payload_bytes = 1400, load_from_ns, load_to_ns;
 static _Atomic int64_t carried_bytes;  // received between those times
 static _Atomic int64_t retransmissions, out_of_order;
 
@@ -142,7 +142,8 @@ static void read_starts(void) {
 
 static void send_packet(struct flow* flow, uint32_t kind, int64_t size) {
   if (!flow->sock && (flow->sock = socket(AF_INET, SOCK_DGRAM, 0)) < 0) flow->sock = sock;
-  const struct packet packet = {.flow = flow->id, .kind = kind, .offset = flow->sent_bytes};
+  static struct packet packet;
+  packet.flow = flow->id, packet.kind = kind, packet.offset = flow->sent_bytes;
   if (sendto(flow->sock, &packet, kHeaderBytes + size, 0, &flow->receiver, sizeof flow->receiver) < 0)
     err(1, "sendto");
 }
@@ -155,10 +156,10 @@ static int64_t send_data(struct flow* flow, int64_t now) {
     flow->probe_ns = now + flow->timeout_ns;
   }
   const int64_t window_bytes =
-      flow->rate_bps / 8000 * flow->rtt_ns / 1000000 + 2L * kBatchPackets * kPayloadBytes;
+      flow->rate_bps / 8000 * flow->rtt_ns / 1000000 + 2L * kBatchPackets * payload_bytes;
   for (int count = 0; flow->sent_bytes < MIN(flow->bytes, flow->done_bytes + window_bytes); ++count) {
     if (count == kBatchPackets) return now;  // the other flows' turn
-    const int64_t size = MIN(kPayloadBytes, flow->bytes - flow->sent_bytes);
+    const int64_t size = MIN(payload_bytes, flow->bytes - flow->sent_bytes);
     send_packet(flow, kData, size);
     if (flow->sent_bytes < flow->sent_bytes_max) ++retransmissions;
     flow->sent_bytes += size;
@@ -186,7 +187,8 @@ static void take_packet(const struct packet* packet, int64_t size, struct sockad
       fprintf(new_bytes, "%ld,%u,%u,%u,%ld\n", now, flow->src, ntohs(from.sin_port),
               ntohs(flow->receiver.sin_port), size);
     const int has_gap = packet->kind == kProbe && packet->offset > before;
-    const struct packet ack = {.flow = flow->id, .kind = has_gap ? kGap : kAck, .offset = flow->done_bytes};
+    static struct packet ack;
+    ack.flow = flow->id, ack.kind = has_gap ? kGap : kAck, ack.offset = flow->done_bytes;
     from.sin_port = port_of(flow->src);
     sendto(sock, &ack, kHeaderBytes, 0, &from, sizeof from);
   }
@@ -257,6 +259,8 @@ int main(int argc, char** argv) {
   const uint32_t host = strtoul(argv[1], NULL, 10);
   const char* rule = getenv("SLOWLIGHT_COMPLETION");
   sender_reports = rule && strcmp(rule, "sender") == 0;
+  const int64_t mtu = hint("SLOWLIGHT_MTU", 1500);
+  if (mtu > 4200) payload_bytes = mtu - kIpAndUdpBytes - kHeaderBytes;  // jumbo frames, which the ideal fills
   load_from_ns = hint("SLOWLIGHT_LOAD_FROM_NS", 0);
   load_to_ns = hint("SLOWLIGHT_LOAD_TO_NS", 0);
   if (load_to_ns) signal(SIGTERM, report);

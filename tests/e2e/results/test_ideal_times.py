@@ -176,7 +176,8 @@ def test_on_one_path_a_short_last_packet_meets_its_ideal(lab, seed):
     assert all(0 <= int(flow["fct_ns"]) - int(flow["ideal_ns"]) < 30 for flow in flows), flows
 
 
-@pytest.mark.parametrize("guest, switch", [("transport", {}), ("ndp", {"trim": {}}), ("sctp", {})])
+@pytest.mark.parametrize("guest, switch", [("transport", {}), ("ndp", {"trim": {}}), ("sctp", {}),
+                                           ("minimal", {})])
 def test_the_players_fill_jumbo_frames(lab, guest, switch):
     flows = play(lab, program("all", guest, "{index}", "{flows}"), ["0,7,8000,5000000", "0,7,17000,6000000"],
                  topology=fat_tree(2, 2, 2, rate="10Gbps", mtu=9000), switch=switch)
