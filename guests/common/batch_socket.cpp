@@ -88,9 +88,18 @@ void BatchSocket::mend_long_prefix(size_t slot) {
   datagram.body = datagram.body.subspan(more);
 }
 
+void BatchSocket::watch_drops() {
+  ports_.tell_drops();
+  receive_messages_[0].msg_hdr.msg_control = drops_control_.data();
+}
+
 std::span<const Datagram> BatchSocket::receive(Nanos timeout) {
   std::array<Ports::Number, kReceiveBatch> ports{};
+  msghdr& first = receive_messages_[0].msg_hdr;
+  if (first.msg_control != nullptr) first.msg_controllen = drops_control_.size();
   const size_t count = ports_.receive(receive_messages_, ports, timeout);
+  if (count != 0 && first.msg_controllen != 0)
+    memcpy(&drops_, CMSG_DATA(CMSG_FIRSTHDR(&first)), sizeof drops_);
   const size_t head_bytes = form_.bytes + sizeof(Header);
   for (size_t i = 0; i < count; ++i) {
     const size_t bytes = receive_messages_[i].msg_len;

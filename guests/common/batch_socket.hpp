@@ -58,6 +58,10 @@ class BatchSocket {
   // Waits for datagrams for at most `timeout`. They last until the next call.
   std::span<const Datagram> receive(Nanos timeout);
 
+  // From now on drops() follows how many datagrams the listening socket has had no room for.
+  void watch_drops();
+  uint32_t drops() const { return drops_; }
+
   static constexpr size_t kKeptBytes = 256;
 
  private:
@@ -88,6 +92,8 @@ class BatchSocket {
   std::vector<char> prefixes_;  // of the datagrams to send, and then of those received
   std::vector<char> scratch_;
   std::vector<char> bodies_;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(uint32_t))> drops_control_{};  // of a batch's first
+  uint32_t drops_ = 0;
 };
 
 }  // namespace guest

@@ -48,6 +48,11 @@ Ports::Ports(const Settings& settings, const sockaddr_in& own, WhenFull when_ful
     die("cannot bind UDP port %u: %s", ntohs(own.sin_port), strerror(errno));
 }
 
+void Ports::tell_drops() const {
+  const int on = 1;
+  must(setsockopt(sockets_[kListening], SOL_SOCKET, SO_RXQ_OVFL, &on, sizeof on), "setsockopt");
+}
+
 Ports::Number Ports::take_for_flow_to(uint32_t host) {
   if (has_one_) return kListening;
   next_.resize(kCountsMax);

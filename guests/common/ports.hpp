@@ -45,6 +45,9 @@ class Ports {
   // From now on receive() also returns when this descriptor is readable, unless it is -1.
   void wake_for(int descriptor) { alarm_ = descriptor; }
 
+  // Has the listening socket add its count of drops to what it receives, once there are any.
+  void tell_drops() const;
+
   // It is readable whenever one of the sockets is.
   int descriptor() const { return epoll_ < 0 ? sockets_[kListening] : epoll_; }
 

@@ -5,8 +5,10 @@
 // rate and deals them out in turn, so after the first round trip nothing queues for it.
 //
 // The order of arrivals tells it nothing. A packet of which not even the header comes is repeated after a
-// timeout, which outlasts the queues of switches that trim.
+// timeout, which outlasts the queues of switches that trim. But a receiver whose own socket has just
+// overflowed says so, and its senders then take what was overtaken for lost.
 #include <deque>
+#include <utility>
 
 #include "common/transport_loop.hpp"
 
@@ -15,6 +17,9 @@ namespace {
 
 // The bit of TOS by which a packet lets switches trim it.
 constexpr uint8_t kMayTrim = 0x04;
+
+// In place of an acknowledgement's next_priority.
+constexpr uint8_t kHasDropped = 1;
 
 struct Pulled : Inbound {
   uint32_t credit = 0;
@@ -27,7 +32,9 @@ struct Pulled : Inbound {
 class Ndp : public Transport<Outbound, Pulled> {
  public:
   Ndp(const Settings& settings, uint32_t window, uint32_t timeout_us)
-      : Transport(settings, {.trimmable = true}), window_(window), timeout_(Nanos{timeout_us} * 1000) {}
+      : Transport(settings, {.trimmable = true}), window_(window), timeout_(Nanos{timeout_us} * 1000) {
+    socket().watch_drops();
+  }
 
  private:
   uint32_t window_for(Nanos round_trip) const {
@@ -42,6 +49,8 @@ class Ndp : public Transport<Outbound, Pulled> {
 
   void on_feedback(Outbound& out, const Datagram& datagram, Nanos /*now*/) override {
     out.credit = std::max(out.credit, datagram.header.credit);
+    if (datagram.header.kind == Kind::kAck)
+      out.timeout = datagram.header.next_priority == kHasDropped ? 0 : timeout_;
     // Until a packet is lost, switches that trim would have done nothing else.
     const bool lacks_trimming = settings_.trimming == Extent::kNone || settings_.trimming == Extent::kSome;
     if (lacks_trimming && out.board.has_given_up())
@@ -59,6 +68,7 @@ class Ndp : public Transport<Outbound, Pulled> {
 
   void on_arrival(Pulled& in, const Datagram& datagram, Nanos now) override {
     const Header& header = datagram.header;
+    if (std::exchange(drops_, socket().drops()) != socket().drops()) has_dropped_until_ = now + timeout_;
     if (in.window == 0) in.window = window_for(in.path.round_trip);
     in.credit = std::max(in.credit, header.credit);
     if (endpoint_.is_trimmed(in, datagram)) {
@@ -67,9 +77,13 @@ class Ndp : public Transport<Outbound, Pulled> {
     }
     in.demand = std::max({in.demand, header.demand, in.packets + in.trimmed});
     if (header.kind == Kind::kProbe) in.demand = std::max(in.demand, in.sent + in.missing());
-    if (in.needs_ack()) endpoint_.send_ack(in, in.credit, 0);
+    if (in.needs_ack()) send_ack(in, now);
     if (line_.empty()) next_pull_ = next_pull_.at_least(now);
     join_line(in);
+  }
+
+  void send_ack(Pulled& in, Nanos now) {
+    endpoint_.send_ack(in, in.credit, now < has_dropped_until_ ? kHasDropped : 0);
   }
 
   // Each arrival, whole or trimmed, earns one pull, as long as the sender has a use for it.
@@ -85,7 +99,8 @@ class Ndp : public Transport<Outbound, Pulled> {
       if (found == inbound_.end()) continue;
       Pulled& in = found->second;
       in.in_line = false;
-      endpoint_.send_ack(in, ++in.credit, 0);
+      ++in.credit;
+      send_ack(in, now);
       join_line(in);
       next_pull_ = next_pull_ + endpoint_.packet_time();
     }
@@ -94,7 +109,9 @@ class Ndp : public Transport<Outbound, Pulled> {
 
   uint32_t window_;  // or 0 for each flow's own
   Nanos timeout_;
-  std::deque<uint32_t> line_;  // the flows that are owed a pull, of which some may be done by now
+  uint32_t drops_ = 0;
+  Nanos has_dropped_until_ = 0;  // by then, what its socket last dropped has timed out anyway
+  std::deque<uint32_t> line_;    // the flows that are owed a pull, of which some may be done by now
   FineTime next_pull_;
 };
 

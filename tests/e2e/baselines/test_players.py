@@ -94,6 +94,14 @@ def test_ndp_repeats_a_packet_that_vanished_after_its_timeout(lab, options, time
     assert output.summary["counters"]["retransmissions"] == output.summary["packets"]["dropped"] > 0
 
 
+def test_ndp_waits_no_timeout_for_what_its_own_socket_has_dropped(lab):
+    host = {"socket_buffer": "100kB", "packet_cost": "200ns"}
+    output = lab.run(experiment(player("ndp"), topology=fat_tree(1, 1, 17, latency="5us"), host=host,
+                                switch={"trim": {}, "port_buffer": "40kB"},
+                                traffic=write_flows(lab, [f"{src},0,200000,100000" for src in range(1, 17)])))
+    assert output.summary["counters"]["drops_socket_full"] > 0 and max(times(output)) < 1e6
+
+
 def test_sctp_reads_while_linux_has_no_room_for_its_sends(lab):
     rows = [f"{src},{dst},2000000,0" for src in range(8) for dst in range(8) if src != dst]
     output = lab.run(experiment(player("sctp"), topology=fat_tree(1, 1, 8), host={"stack": "linux"},
