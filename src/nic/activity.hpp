@@ -20,4 +20,11 @@ struct Activity {
   bool has_overflowed = false;  // a socket
 };
 
+// From an Activity's first overflow to its last.
+struct Overflows {
+  VirtualTime first, last;
+  uint32_t packets_before = 0;  // the first, and those that were dropped since
+  uint32_t packets_handled = 0;
+};
+
 }  // namespace slowlight::nic

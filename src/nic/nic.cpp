@@ -45,7 +45,12 @@ Nic::Nic(contract::NicPort& cable, const HostContext& context, HostHooks hooks)
 }
 
 [[gnu::noinline]] void Nic::report_drop(const Arrival& arrival, DropReason reason) {
-  activity.has_overflowed |= reason == DropReason::kSocketFull;
+  if (reason == DropReason::kSocketFull) {
+    if (!std::exchange(activity.has_overflowed, true))
+      overflows_ = {.first = context_.now(), .packets_before = std::max(activity.packets, 1U) - 1};
+    overflows_.last = context_.now();
+    overflows_.packets_handled = activity.packets - std::min(++overflows_.packets_before, activity.packets);
+  }
   if (cable_.drop_count == contract::NicPort::kDropsMax) hooks_.flush_port();
   cable_.drops[cable_.drop_count++] = {context_.now(), arrival.sequence, NicId{arrival.source},
                                        arrival.bytes,  arrival.tos,      reason,

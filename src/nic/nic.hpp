@@ -133,7 +133,8 @@ class Nic {
   }
   void reset_totals();  // of sent() and received()
 
-  Activity activity;  // its reader clears it
+  Activity activity;                                         // its reader clears it
+  const Overflows& overflows() const { return overflows_; }  // if that has any
 
  private:
   friend class Egress;
@@ -181,6 +182,7 @@ class Nic {
   Relayed* relayed_ = nullptr;  // with it, by the NIC's index
   Ring<AwaitedStamp> awaited_stamps_;
   uint64_t last_ticket_ = 0;
+  Overflows overflows_;
   HostHooks hooks_;
   Draws* const draws_;
   bool is_mute_ = false;

@@ -3,12 +3,15 @@
 //
 // One in which many packets come or go is *saturated* if the links had room or a socket overflowed. Never to
 // wait is no sign by itself: a program that batches makes its batches smaller until it is always busy.
+//
+// A program that owns its NIC waits for packets by reading memory, which cannot be told from work. So if it
+// receives any, only the time for which its ring kept overflowing counts.
 #pragma once
 
 #include <algorithm>
 #include <utility>
 
-#include "nic/activity.hpp"
+#include "nic/nic.hpp"
 
 namespace slowlight::runtime {
 
@@ -40,8 +43,8 @@ class CallMeter {
   // What it computes after that for longer is not for a packet.
   static constexpr Duration kWorkMax = 1ms;
 
-  CallMeter(nic::Activity& activity, const contract::HostConfig& config)
-      : activity_(activity), config_(config) {}
+  CallMeter(nic::Nic& nic, const contract::HostConfig& config)
+      : activity_(nic.activity), config_(config), overflows_(nic.overflows()) {}
 
   void resume(VirtualTime now) {
     since_ = now;
@@ -52,8 +55,8 @@ class CallMeter {
     if (since_ == kNever) return;
     const Duration stretch = now - std::exchange(since_, kNever);
     times_.working += stretch;
-    if (activity_.packets >= kPacketsOfSaturationMin && fell_behind(stretch)) [[unlikely]]
-      times_.saturated += stretch;
+    if (activity_.packets >= kPacketsOfSaturationMin) [[unlikely]]
+      times_.saturated += time_behind(stretch);
   }
 
   [[gnu::noinline]] void end_polling(VirtualTime from, VirtualTime now) {
@@ -71,20 +74,26 @@ class CallMeter {
  private:
   static constexpr uint32_t kPacketsOfSaturationMin = 256;  // several of a program's largest batches
 
-  [[gnu::noinline]] bool fell_behind(Duration stretch) const {
+  [[gnu::noinline]] Duration time_behind(Duration stretch) const {
+    if (config_.nic_owner != contract::NicOwner::kStack && activity_.bytes[nic::Activity::kReceived] != 0) {
+      const bool is_behind =
+          activity_.has_overflowed && overflows_.packets_handled >= kPacketsOfSaturationMin;
+      return is_behind ? overflows_.last - overflows_.first : Duration{};
+    }
     Rate rate{0};
     for (uint32_t index = 0; index < config_.nics; ++index)
       rate.bits_per_second += (activity_.nics >> index & 1) * config_.link_rates[index].bits_per_second;
     constexpr __uint128_t kBitPicoseconds = 8'000'000'000'000;
     const __uint128_t capacity = __uint128_t{rate.bits_per_second} * to_ps(stretch);
-    return activity_.has_overflowed ||
-           std::ranges::max(activity_.bytes) * kBitPicoseconds * 10 < capacity * 9;
+    const bool had_room = std::ranges::max(activity_.bytes) * kBitPicoseconds * 10 < capacity * 9;
+    return activity_.has_overflowed || had_room ? stretch : Duration{};
   }
 
   nic::Activity& activity_;  // since the stretch began
   const contract::HostConfig& config_;
   VirtualTime since_;  // kNever while it rests
   contract::CallTimes times_;
+  const nic::Overflows& overflows_;
 };
 
 }  // namespace slowlight::runtime

@@ -342,7 +342,7 @@ struct Host : HostCommon {
   uint32_t activations = 0;  // so it depends on horizons
   Duration paused{};         // by faults, since time zero
   LoadAverage load;
-  CallMeter meter{devices[0].nic.activity, port->config};
+  CallMeter meter{devices[0].nic, port->config};
   Device devices[Port::kNics];
 
   Duration instruction_cost = port->config.cpu.instruction_cost;

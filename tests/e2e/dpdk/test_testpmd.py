@@ -24,8 +24,8 @@ def pmd(host, options, commands, queues=1, eal=""):
                    f"--no-flush-rx --total-num-mbufs=8192 --rxq={queues} --txq={queues} {options}")
 
 
-def across_pods(for_s, owner="dpdk", eal=""):
-    sends = "--forward-mode=txonly --txpkts=1500 --tx-ip=198.18.0.1,198.18.0.5"
+def across_pods(for_s, owner="dpdk", eal="", packet_bytes=1500):
+    sends = f"--forward-mode=txonly --txpkts={packet_bytes} --tx-ip=198.18.0.1,198.18.0.5"
     receives = [(START_S, "start"), (0.004, "show port stats 0"), (for_s / 4, "show port stats 0"),
                 (for_s + 0.003, "stop"), (0, "quit")]
     return experiment(pmd(0, sends, [(START_S + 0.002, "start"), (for_s, "stop"), (0.002, "quit")], eal=eal),
@@ -162,3 +162,16 @@ for port in range(2000, 2008):
         toeplitz(ends + bytes([port >> 8, port & 255, 0, 9])) for port in range(2000, 2008)]
     assert output.text(0).count("hw ptype: L2_ETHER L3_IPV6_EXT_UNKNOWN L4_UDP") == 8
     assert output.text(0).count("RTE_MBUF_F_RX_L4_CKSUM_GOOD") == 8
+
+
+@pytest.mark.parametrize("rate, instruction_cost, faults, is_saturated", [
+    ("10Gbps", "135ps", [], False), ("100Gbps", "500ps", [], True),
+    ("10Gbps", "135ps", [{"host": 4, "pause": True, "at": "206ms", "until": "208ms"}], False)])
+def test_a_receiver_is_saturated_only_while_its_cpu_lets_its_ring_overflow(
+        lab, rate, instruction_cost, faults, is_saturated):
+    settings = across_pods(0.008, packet_bytes=64 if is_saturated else 1500)
+    settings["host"]["overrides"] = [{"hosts": 4, "instruction_cost": instruction_cost}]
+    output = lab.run({**settings, "topology": fat_tree(latency="50us", rate=rate), "faults": faults})
+    row = next(row for row in output.table("counters.csv") if row["node"] == "h4")
+    assert (int(row["drops_socket_full"]) > 0) == (is_saturated or bool(faults))
+    assert int(row["saturated_ns"]) > 4_000_000 if is_saturated else row["saturated_ns"] == "0"
