@@ -7,7 +7,7 @@
 
 namespace slowlight {
 
-// Holds a block at a time. Throws Error if the file cannot be read.
-uint64_t checksum_of_file(const Path& path);
+// Of no more than its first `bytes_max`. Holds a block at a time. Throws Error if the file cannot be read.
+uint64_t checksum_of_file(const Path& path, uint64_t bytes_max = INT64_MAX);
 
 }  // namespace slowlight

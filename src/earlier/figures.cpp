@@ -51,6 +51,7 @@ class EarlierFigures final : public Figures {
                        : std::make_unique<TrustingGoodput>(context);
   }
   bool has_counters() const override { return model_ > 5; }
+  bool lists_log() const override { return false; }
 
  private:
   uint32_t model_;

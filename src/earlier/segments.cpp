@@ -155,6 +155,14 @@ struct StoredPortSample {
   }
 };
 
+// Up to model 14.
+struct StoredNodeCounts {
+  uint32_t node, nic;
+  uint64_t marks, trims, pauses, held_ports, held_ps;
+
+  NodeCounts today() const { return {node, nic, marks, trims, pauses, held_ports, {held_ps, 0}, 1}; }
+};
+
 struct StoredFileOp {
   FileOp op;
 
@@ -216,7 +224,9 @@ Segment unpack_any_segment(ByteView bytes) {
     const auto body = segment_body(bytes, format);
     if (!body) break;
     const Bytes content = decompress(*body, kSegmentBytesMax);
-    return format == 1 ? decode_format_1(content) : decode_format_2(content);
+    Segment segment = format == 1 ? decode_format_1(content) : decode_format_2(content);
+    convert<StoredNodeCounts>(segment, "counts", NodeCounts::kKind);
+    return segment;
   }
   return unpack_segment(bytes);
 }

@@ -96,6 +96,9 @@ struct SharedLink {
 };
 
 // A flow at its best. Its time counts from its start, and so includes its wait.
+// Ideal times stop at kNever, which no run reaches. One that got there is only known to be no sooner.
+constexpr bool is_beyond_reckoning(VirtualTime ideal) { return to_ns(ideal) >= to_ns(kNever); }
+
 struct IdealFlow {
   Duration time{};
   VirtualTime begins;

@@ -25,7 +25,7 @@ json tier_totals(const Path& folder, const Topology& topology) {
   json tiers = json::array();
   if (!exists(folder / "counters.csv")) return tiers;
   const std::vector<std::string>& names = counter_names();
-  std::map<Tier, std::map<std::string_view, int64_t>> totals;
+  std::map<Tier, std::map<std::string_view, __int128_t>> totals;
   for (TableReader row(folder / "counters.csv", fmt::format("node,nic,{}", fmt::join(names, ",")));
        row.next();) {
     auto& counts = totals[tier_of(topology, row.text(0))];
@@ -35,11 +35,16 @@ json tier_totals(const Path& folder, const Topology& topology) {
       if (name == "marks" || name == "trims" || name == "paused_ns") counts[name] += count;
       if (name.starts_with("drops_")) counts["packets_dropped"] += count;
       if (name.starts_with("peak_queue_bytes"))
-        counts["peak_queue_bytes"] = std::max(counts["peak_queue_bytes"], count);
+        counts["peak_queue_bytes"] = std::max<__int128_t>(counts["peak_queue_bytes"], count);
     }
   }
-  for (const auto& [tier, counts] : totals)
+  for (const auto& [tier, sums] : totals) {
+    json counts;
+    for (const auto& [name, sum] : sums)
+      counts[std::string(name)] =
+          sum > INT64_MAX ? json(static_cast<double>(sum)) : json(static_cast<int64_t>(sum));
     tiers.push_back({{"name", name_of_tier(tier)}, {"counts", counts}});
+  }
   return tiers;
 }
 

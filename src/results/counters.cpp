@@ -10,6 +10,12 @@ namespace {
 
 constexpr size_t kPeakColumns = QueuePeaks::ByPriority().size();
 
+// The times of thousands of ports or hosts over weeks are too much for a whole number of JSON's.
+nlohmann::ordered_json json_of(__uint128_t total) {
+  if (total > UINT64_MAX) return static_cast<double>(total);
+  return static_cast<uint64_t>(total);
+}
+
 }  // namespace
 
 const std::vector<std::string>& counter_names() {
@@ -100,7 +106,7 @@ void Counters::finish(VirtualTime /*end*/) {
   const auto add_row = [&](size_t node, const std::string& nic, size_t place) {
     fill(place, cells);
     std::string text;
-    for (const auto& cell : cells) (text += ',') += cell ? std::to_string(*cell) : "";
+    for (const auto& cell : cells) (text += ',') += cell ? fmt::to_string(*cell) : "";
     table.add_row("{},{}{}\n", context_.node_names[node], nic, text);
   };
   const uint32_t nics = context_.topology.host_nics();
@@ -127,7 +133,7 @@ void Counters::describe(nlohmann::ordered_json& summary) const {
   }
   auto& all = summary["counters"];
   for (size_t i = 0; const auto& total : totals)
-    all[counter_names()[i++]] = total ? nlohmann::ordered_json(*total) : nullptr;
+    all[counter_names()[i++]] = total ? json_of(*total) : nullptr;
   int64_t call_ns_max = 0;
   for (const HostCounts& host : hosts_)
     call_ns_max = std::max<int64_t>(call_ns_max, to_ns(host.calls.working + host.calls.polling));

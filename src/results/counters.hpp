@@ -32,7 +32,7 @@ class Counters final : public Output {
     std::array<uint64_t, kDropReasons> drops{};
     QueuePeaks::ByPriority peaks{};
   };
-  using Cells = std::vector<std::optional<uint64_t>>;  // as counter_names(); none where unknown
+  using Cells = std::vector<std::optional<__uint128_t>>;  // as counter_names(); none where unknown
 
   // A host with one NIC has one row for both.
   size_t place_of(uint64_t node) const;

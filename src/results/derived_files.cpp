@@ -239,8 +239,9 @@ uint64_t DerivedFiles::checksum_of(const std::string& name, const Entry& entry) 
   return entry.hash ? XXH64_digest(&*entry.hash) : checksum_of_file(ShortPath(folder_ / name).path());
 }
 
-void DerivedFiles::write_list() const {
+void DerivedFiles::write_list(ByteView first_rows) const {
   std::string rows = "path,bytes,xxh64\n";
+  rows += first_rows;
   for (const auto& [name, entry] : entries_)
     rows +=
         fmt::format("{},{},{:016x}\n", percent_escaped(name), entry.stamp.bytes, checksum_of(name, entry));

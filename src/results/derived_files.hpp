@@ -54,8 +54,8 @@ class DerivedFiles {
   // The name of a file that is not as it was left here. One with a wrong time and no checksum is in doubt.
   std::optional<std::string> find_damaged(bool if_in_doubt) const;
 
-  // Writes every file's name, size and checksum to kFileListName.
-  void write_list() const;
+  // Writes `first_rows` to kFileListName, and then every file's name, size and checksum.
+  void write_list(ByteView first_rows = {}) const;
 
   // Sends what the files hold so far on its way to the disk, which only hastens the next. They may change
   // meanwhile.

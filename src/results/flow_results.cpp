@@ -280,7 +280,7 @@ void FlowResults::add_row(const Flow& flow, const Waits& waits, VirtualTime done
     return;
   }
   const int64_t fct_ns = to_ns(done - flow.start), ideal_ns = std::max<int64_t>(to_ns(ideal), 1);
-  row.ideal_ns = ideal_ns;
+  if (done != kNever || !is_beyond_reckoning(flow.start + ideal)) row.ideal_ns = ideal_ns;
   if (done == kNever) return;
   row.fct_ns = fct_ns;
   row.slowdown = static_cast<double>(fct_ns) / static_cast<double>(ideal_ns);

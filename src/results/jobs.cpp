@@ -131,6 +131,7 @@ std::vector<JobSummary> Jobs::summaries(const std::function<Chain(FlowClass)>& p
     summaries.push_back({std::string(traffic_.classes.name_of(kind)), job.start,
                          is_done ? std::optional(job.done - job.start) : std::nullopt,
                          job.ideal_done - job.start, job.flows, job.finished});
+    if (is_beyond_reckoning(job.ideal_done)) summaries.back().ideal.reset();
     if (job.started != job.flows) mark_cut(summaries.back());
     if (is_done) summaries.back().path = path_of(kind).parts(job.start, job.done);
   }

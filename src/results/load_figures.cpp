@@ -1,6 +1,7 @@
 #include "results/load_figures.hpp"
 
 #include "base/prefetch.hpp"
+#include "experiment/ideal_time.hpp"
 
 namespace slowlight {
 
@@ -55,7 +56,9 @@ VirtualTime LoadFigures::busiest_done() const {
 
 Load LoadFigures::offered_until(VirtualTime end) const {
   const Period& measured = period_.measured;
-  Load load = load_of({measured.from, end}, [this](HostId host) { return offered_to(host); });
+  Load load = is_beyond_reckoning(end)
+                  ? Load{{measured.from, kNever}}
+                  : load_of({measured.from, end}, [this](HostId host) { return offered_to(host); });
   load.period.to = std::min(load.period.to, std::max(measured.to, measured.from));
   return load;
 }

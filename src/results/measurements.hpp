@@ -58,10 +58,10 @@ struct PortMarks {
   uint64_t trims = 0;
 };
 
-// What a switch or a host's NIC did in the epoch. Records of one node add up, modulo 2^64.
+// What a switch or a host's NIC did in the epoch. Records of one node add up.
 struct NodeCounts {
   using Plain = void;
-  static constexpr const char* kKind = "counts";
+  static constexpr const char* kKind = "counts.2";
 
   uint32_t node = 0;
   uint32_t nic = 0;  // its index, at a host
@@ -69,14 +69,20 @@ struct NodeCounts {
   uint64_t trims = 0;
   uint64_t pauses = 0;      // of one priority of one of its ports
   uint64_t held_ports = 0;  // that PFC began to hold, less those that it let go
-  uint64_t held_ps = 0;     // the times when it let go, less those when it began
+  // The times when it let go, less those when it began, in two words: 64 ports fill one in three days.
+  std::array<uint64_t, 2> held_ps{};
+  uint64_t narrow_records = 0;  // that came with only the first of those words
 
   // The masks are the priorities that a port has held so far, and those that it holds from now on.
   void obey_pause(uint8_t before, uint8_t after, VirtualTime now) {
     pauses += std::popcount(static_cast<uint8_t>(after & ~before));
     const uint64_t more = uint64_t{after != 0} - uint64_t{before != 0};
     held_ports += more;
-    held_ps -= more * to_ps(now);
+    add_held(-__int128_t{static_cast<int64_t>(more)} * to_ps(now));
+  }
+
+  void add_held(__uint128_t ps) {
+    held_ps = std::bit_cast<decltype(held_ps)>(std::bit_cast<__uint128_t>(held_ps) + ps);
   }
 
   void add(const NodeCounts& other) {
@@ -84,11 +90,15 @@ struct NodeCounts {
     trims += other.trims;
     pauses += other.pauses;
     held_ports += other.held_ports;
-    held_ps += other.held_ps;
+    add_held(std::bit_cast<__uint128_t>(other.held_ps));
+    narrow_records += other.narrow_records;
   }
 
   // Of the sum of all epochs until then.
-  uint64_t paused_ps_by(VirtualTime end) const { return held_ps + held_ports * to_ps(end); }
+  __uint128_t paused_ps_by(VirtualTime end) const {
+    const __uint128_t sum = std::bit_cast<__uint128_t>(held_ps) + __uint128_t{held_ports} * to_ps(end);
+    return narrow_records == 0 ? sum : static_cast<uint64_t>(sum);
+  }
 
   // Moves what has been counted into the segment, if anything.
   void close_epoch(NodeId own, Segment& segment, uint32_t own_nic = 0);

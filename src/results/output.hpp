@@ -58,6 +58,7 @@ class Figures {
   virtual std::unique_ptr<Output> ports(const OutputContext& context) const;
   virtual std::unique_ptr<Output> goodput(const OutputContext& context) const;
   virtual bool has_counters() const { return true; }
+  virtual bool lists_log() const { return true; }
 };
 
 // All but the audit, the hosts' folders, the flows, the counters and the table of epochs, which the writer

@@ -214,7 +214,7 @@ WaitFigures::Begin RecordedWaits::add(const Flow& flow, const Waits& waits, Virt
   OpenChain way = way_to(flow, waits, start);
   const Duration alone = time_alone(flow, ideal, done);
   way.chain.ideal += alone;
-  Row row{flow.id,       cell_of(start.after), cell_of(start.time), to_ns(start.delay), to_ns(ideal.begins),
+  Row row{flow.id,       cell_of(start.after), cell_of(start.time), to_ns(start.delay), cell_of(ideal.begins),
           to_ns(latency)};
   if (start.time == kNever || start.time == flow.start) name_last_awaited(flow, waits, row);
   endings_.add(flow, {way, start.time, done, alone, jobs_.acknowledgement_trip(latency), flow.src, flow.dst,
@@ -243,7 +243,7 @@ void RecordedWaits::add_trace_ends(std::span<const IdealEnd> ends) {
     const std::optional<HostId> crashed = find_crashed(ideal);
     const Start end = crashed ? Start{} : ends_[ideal.computation];
     table.add_row("{},{},{},{},{},{}\n", traffic_.classes.name_of(kind), host, text(end.after),
-                  to_ns(end.delay), text(end.time), to_ns(earliest));
+                  to_ns(end.delay), text(end.time), text(earliest));
     const OpenChain way = way_to(end, host, kind, endings_.find_listed(end.after));
     if (jobs_.add_end(kind, end.time, earliest)) paths_[kind] = way;
     if (end.time != kNever || warning_ || !jobs_.has_finished_flows(kind)) continue;

@@ -58,7 +58,9 @@ class RecordedWaits final : public WaitFigures {
   struct Row {
     FlowId flow = 0;
     std::optional<int64_t> after, due_ns;
-    int64_t delay_ns = 0, earliest_ns = 0, latency_ns = 0;
+    int64_t delay_ns = 0;
+    std::optional<int64_t> earliest_ns;
+    int64_t latency_ns = 0;
   };
 
   // Of the flows that are done.

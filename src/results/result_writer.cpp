@@ -7,6 +7,7 @@
 #include "base/side_by_side.hpp"
 #include "experiment/formats/hpcc_export.hpp"
 #include "results/fabric_tables.hpp"
+#include "results/listed_log.hpp"
 #include "results/switch_tables.hpp"
 
 namespace slowlight {
@@ -44,6 +45,7 @@ void withdraw_closing_figures(Json& summary) {
 const Path& reopened(const Path& folder) {
   if (exists(folder)) remove_drafts_of(folder / kSummaryName);
   if (exists(folder / kSummaryName)) restate_summary(folder, RunState::Status::kRunning, "");
+  set_damaged_log_aside(folder);
   // These would describe other epochs than the files that now start afresh.
   for (const char* name :
        {kFileListName, "flows.csv", kJobFlowsName, kLoadTableName, kMarkTableName, kCounterTableName,
@@ -147,7 +149,8 @@ ResultWriter::ResultWriter(const Path& folder, const Experiment& experiment, Byt
     : files_(reopened(folder)),
       context_(make_context(files_, experiment)),
       outputs_(make_outputs(context_, figures)),
-      flows_(experiment.traffic ? figures.flows(context_) : nullptr) {
+      flows_(experiment.traffic ? figures.flows(context_) : nullptr),
+      lists_log_(figures.lists_log()) {
   if (flows_) all_.push_back(flows_.get());
   if (figures.has_counters()) all_.push_back(&counters_.emplace(context_));
   for (const auto& output : outputs_) all_.push_back(output.get());
@@ -192,7 +195,7 @@ void ResultWriter::finish(RunState::Status status, Laps* laps) {
   complete_host_folders();  // first, since the flows' table looks at them
   side_by_side(
       all_.size(), [&](size_t index) { all_[index]->finish(end_); }, kLongOutputs);
-  files_.write_list();
+  files_.write_list(lists_log_ ? row_of_log(files_.folder()) : "");
   if (laps) laps->note("for the closing tables");
   flushing_.join();
   files_.make_durable();  // a summary that says "complete" must not outlive its tables in a power cut

@@ -78,6 +78,7 @@ class ResultWriter {
   EpochTable epoch_table_{context_};
   Refusals refusals_;
   PollingWatch polling_{context_.experiment.host};
+  const bool lists_log_;
 
   bool is_finished_ = false;
   uint64_t epochs_ = 0;

@@ -108,7 +108,7 @@ void check_counter_bounds(const TableReader& row, const CounterRow& own, const N
                           int64_t run_ns) {
   row.expect(std::max({own[kMarks], own[kTrims]}) <= node.received,
              "it marks or trims more packets than it got");
-  row.expect(own[kPausedNs] <= std::min(own[kPauses], node.ports) * (run_ns + 1),
+  row.expect(own[kPausedNs] <= __int128_t{std::min(own[kPauses], node.ports)} * (run_ns + 1),
              "it is paused for longer than its pauses could last");
   row.expect(own[kCallNs] <= run_ns && own[kPollingNs] <= own[kCallNs] - own[kSaturatedNs],
              "its times in calls do not fit each other, or the run");
@@ -121,7 +121,7 @@ void Rules::check_counters(const Record& record, DropLog& drops) const {
   const Summary& summary = record.summary;
   std::vector<NodeEvidence> nodes = evidence_of_network(record);
   check_program_counters(record, nodes);
-  std::array<uint64_t, kCounters> totals{};
+  std::array<__uint128_t, kCounters> totals{};
   std::array<bool, kCounters> is_unknown{};
   int64_t call_ns_max = 0;
   for (TableReader row(record.folder / "counters.csv", fmt::format("node,nic,{}", fmt::join(names, ",")));
@@ -138,7 +138,7 @@ void Rules::check_counters(const Record& record, DropLog& drops) const {
         continue;
       }
       own[i] = row.integer(2 + i);
-      totals[i] = i < kFirstPeak ? totals[i] + own[i] : std::max<uint64_t>(totals[i], own[i]);
+      totals[i] = i < kFirstPeak ? totals[i] + own[i] : std::max<__uint128_t>(totals[i], own[i]);
       row.expect(own[i] >= (i < kCallNs && !is_nic ? nodes[node].least[i] : 0),
                  "it has fewer {} than its ports or programs had", names[i]);
     }
@@ -150,8 +150,11 @@ void Rules::check_counters(const Record& record, DropLog& drops) const {
     }
     call_ns_max = std::max(call_ns_max, own[kCallNs]);
   }
-  for (size_t i = 0; i < totals.size(); ++i)
-    expect_claim(summary.json, "/counters/" + names[i], is_unknown[i] ? nullptr : nlohmann::json(totals[i]));
+  for (size_t i = 0; i < totals.size(); ++i) {
+    const nlohmann::json total = totals[i] > UINT64_MAX ? nlohmann::json(static_cast<double>(totals[i]))
+                                                        : nlohmann::json(static_cast<uint64_t>(totals[i]));
+    expect_claim(summary.json, "/counters/" + names[i], is_unknown[i] ? nullptr : total);
+  }
   expect_claim(
       summary.json, "/counters/call_share_max",
       is_unknown[kCallNs] || summary.virtual_ns == 0

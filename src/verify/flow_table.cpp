@@ -32,7 +32,7 @@ constexpr size_t kBlockBytes = 256 << 10;  // it stays in a core's cache
   };
   flow.source_link = link_of(flow.source, columns - 2);
   flow.destination_link = link_of(flow.destination, columns - 1);
-  if (flow.bytes != 0) flow.ideal_ns = row.integer(7);
+  if (flow.bytes != 0) flow.ideal_ns = row.text(6).empty() ? ideal_in(row, 7, flow.start_ns) : row.integer(7);
   flow.has_waited = columns > 9 + nic_columns && row.integer(9) == 1;
   if (row.text(6).empty()) {
     row.expect(row.text(8).empty(), "an unfinished flow has no slowdown");

@@ -5,9 +5,17 @@
 #include <functional>
 #include <span>
 
+#include "base/table_reader.hpp"
 #include "verify/record.hpp"
 
 namespace slowlight::verify {
+
+// An ideal time from here on, after 53 days, is left empty.
+inline constexpr int64_t kIdealsEndNs = INT64_MAX / 2 / 1000;
+
+inline int64_t ideal_in(const TableReader& row, size_t column, int64_t from_ns = 0) {
+  return row.text(column).empty() ? kIdealsEndNs - from_ns : row.integer(column);
+}
 
 struct FlowRow {
   int64_t id = 0;

@@ -122,7 +122,7 @@ void Jobs::take_trace_ends() {
     row.expect(
         link.after >= 0 || link.due_ns == kNoEnd || link.due_ns == job->second.start_ns + link.delay_ns,
         "end_ns is not when its computations were over");
-    job->second.add_end(end, row.integer(5));
+    job->second.add_end(end, ideal_in(row, 5));
   }
 }
 
@@ -165,7 +165,9 @@ int64_t Jobs::all_carried_ns(const Job& job) const {
   std::vector<int64_t> done_ns(ways.size() + 1);
   const auto carry = [&](size_t index) {
     const auto& [way, link] = *ways[index];
-    done_ns[index] = static_cast<int64_t>(all_carried_ps(way, link.flows) / 1000) + link.latency_ns;
+    done_ns[index] =
+        static_cast<int64_t>(std::min<__int128_t>(all_carried_ps(way, link.flows) / 1000, kIdealsEndNs)) +
+        link.latency_ns;
   };
   side_by_side(ways.size(), carry, std::min(busy_threads(), job.flows / kFlowsWorthAThread));
   return std::ranges::max(done_ns);
@@ -198,7 +200,7 @@ Wait Jobs::take(const FlowRow& flow) {
   auto found = jobs_.find(flow.kind);
   if (found == jobs_.end()) found = jobs_.try_emplace(std::string(flow.kind)).first;
   Job& job = found->second;
-  const int64_t earliest_ns = row.integer(4), latency_ns = row.integer(5);
+  const int64_t earliest_ns = ideal_in(row, 4), latency_ns = row.integer(5);
   Past own{.id = flow.id,
            .done_ns = flow.done_ns,
            .earliest_ns = earliest_ns,
@@ -208,7 +210,8 @@ Wait Jobs::take(const FlowRow& flow) {
            .trip_ns = std::max<int64_t>(latency_ns - bus_ns_, 0) / (sender_reports_ ? 2 : 1),
            .job = &job};
   const Wait wait = read_wait(flow, row, own);
-  row.expect(latency_ns <= own.alone_ns + 1, "earliest_ns and latency_ns do not fit its ideal_ns");
+  row.expect(latency_ns <= own.alone_ns + 1 || flow.start_ns + flow.ideal_ns >= kIdealsEndNs,
+             "earliest_ns and latency_ns do not fit its ideal_ns");
   past_.push_back(own);
   ++job.flows;
   job.finished += flow.done_ns != kNoEnd ? 1 : 0;
@@ -342,7 +345,9 @@ size_t Jobs::check() {
                  is_cut || job.done_ns == kNoEnd ? json() : json(job.done_ns - job.start_ns));
     const int64_t ideal_done_ns = std::max(job.ideal_done_ns, all_carried_ns(job));
     expect_claim(summary, key + "ideal_ns",
-                 is_cut && marks_cut_jobs() ? json() : json(ideal_done_ns - job.start_ns));
+                 (is_cut && marks_cut_jobs()) || ideal_done_ns >= kIdealsEndNs
+                     ? json()
+                     : json(ideal_done_ns - job.start_ns));
     check_path(key, job, !is_cut && job.done_ns != kNoEnd);
   }
   rounds.join();

@@ -125,8 +125,8 @@ Loads::Loads(const Record& record)
       nics_(hosts_.size() * record.host_nics) {}
 
 int64_t Loads::ns_to_send(size_t link, int64_t bytes) const {
-  return ns_rounded_up(
-      static_cast<int64_t>(__int128_t{bytes} * 8'000'000'000'000 / record_.links[link].rate_bps));
+  const __int128_t ps = __int128_t{bytes} * 8'000'000'000'000 / record_.links[link].rate_bps;
+  return ns_rounded_up(static_cast<int64_t>(std::min<__int128_t>(ps, kIdealsEndNs * 1000)));
 }
 
 int64_t Loads::offered_by(const FlowRow& flow, int64_t offered_ns) const {
@@ -150,7 +150,8 @@ void Loads::take(const FlowRow& flow, const Wait& wait, bool was_due) {
   has_backlog_ |= sender.last_start_ns != flow.start_ns && flow.start_ns < sender.free_ns;
   sender.last_start_ns = flow.start_ns;
   if (!has_backlog_)
-    sender.free_ns = std::max(sender.free_ns, flow.start_ns) + ns_to_send(flow.source_link, size);
+    sender.free_ns =
+        std::min(std::max(sender.free_ns, flow.start_ns) + ns_to_send(flow.source_link, size), kIdealsEndNs);
   if (was_due) receiver.due_to += size;
   if (flow.done_ns != kNoEnd) receiver.finished_to += size;
   if (is_burst_) {
@@ -272,8 +273,10 @@ void Loads::check_offered() const {
     busiest_ns =
         std::max(busiest_ns, ns_to_send(link, std::max(nics_[link].offered_from, nics_[link].offered_to)));
   const int64_t to_ns = offered_until_ns(from_ns_ + busiest_ns);
-  expect_claim(summary_, "/flows/offered_to_ns", std::min(to_ns, std::max(to_ns_, from_ns_)));
-  expect_claim(summary_, "/flows/offered_load", load_of(offered, to_ns));
+  const bool is_known = to_ns < kIdealsEndNs;
+  const int64_t shown_ns = std::min(is_known ? to_ns : kNoEnd, std::max(to_ns_, from_ns_));
+  expect_claim(summary_, "/flows/offered_to_ns", shown_ns == kNoEnd ? json() : json(shown_ns));
+  expect_claim(summary_, "/flows/offered_load", is_known ? load_of(offered, to_ns) : json());
 }
 
 void Loads::check_carried(const Settings& settings) const {

@@ -41,7 +41,8 @@ void Observer::add(std::vector<Segment> parts) {
   result_.totals.resize(counts_.size());
   for (size_t node = 0; const NodeCounts& all : counts_) {
     NodeTotals& totals = result_.totals[node++];
-    totals = {all.marks, all.trims, all.pauses, all.paused_ps_by(epoch.end), totals.peaks};
+    totals = {all.marks, all.trims, all.pauses, static_cast<uint64_t>(all.paused_ps_by(epoch.end)),
+              totals.peaks};
   }
   for (const QueuePeaks& record : measurements_of<QueuePeaks>(epoch)) {
     auto& peaks = result_.totals[record.node].peaks;

@@ -155,6 +155,8 @@ def flows_are_no_faster_than_their_paths(folder):
 
 def files_are_as_listed(folder):
     listed = {row["path"]: int(row["bytes"]) for row in rows(folder / "files.csv")}
+    if (folder / "partitions.csv").exists() and "partitions.csv" in listed:  # a log, which may have grown
+        listed["partitions.csv"] = max(listed["partitions.csv"], (folder / "partitions.csv").stat().st_size)
     for path in {*(folder / "hosts").rglob("*"), *(folder / name for name in listed)}:
         size = path.stat().st_size if path.is_file() else None
         if size != listed.get(name := str(path.relative_to(folder))):

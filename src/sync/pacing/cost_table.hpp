@@ -7,10 +7,11 @@
 #include <string_view>
 
 #include "results/epoch.hpp"
+#include "results/listed_log.hpp"
 
 namespace slowlight::pacing {
 
-inline constexpr std::string_view kCostTableName = "partitions.csv";
+inline constexpr std::string_view kCostTableName = kListedLogName;
 inline constexpr std::string_view kCostTableHeader =
     "epoch,start_ns,end_ns,partition,wall_s,compute_s,critical_s,exchange_s,pacing_s,checkpoint_s,latency_s,"
     "windows,frames_sent,bytes_sent,bytes_received,memory_bytes,shape,busy,packets,longest_s,sending_s,"

@@ -114,6 +114,30 @@ def test_a_damaged_file_of_a_host(sampled, tmp_path, damage, complaint):
     assert re.search(f"hosts/h3/{complaint}", report)
 
 
+@pytest.mark.parametrize("name", ["partitions.csv", "identity.json"])
+@pytest.mark.parametrize("damage", [lambda path: path.unlink(),
+                                    lambda path: path.write_bytes(path.read_bytes()[:-1]),
+                                    lambda path: path.write_bytes(path.read_bytes().replace(b"1", b"2", 1))])
+def test_damage_to_a_file_that_no_table_is_checked_against(sampled, tmp_path, name, damage):
+    copy = shutil.copytree(sampled.path, tmp_path / "copy")
+    damage(copy / name)
+    assert re.search(f"Every file is whole +BROKEN: .*{name}", slowlight("verify", copy, status=1).stdout)
+    is_kept = name == "partitions.csv" and (copy / name).exists()
+    slowlight("resume", copy)
+    slowlight("verify", copy)
+    assert (copy / "partitions.csv.damaged").exists() == is_kept
+    assert (copy / name).exists() == (name == "identity.json")
+
+
+def test_the_log_of_the_partitions_may_grow_after_the_end(sampled, tmp_path):
+    copy = shutil.copytree(sampled.path, tmp_path / "copy")
+    grown = (copy / "partitions.csv").read_text().splitlines(keepends=True)
+    (copy / "partitions.csv").write_text("".join(grown + grown[-1:]))
+    slowlight("verify", copy)
+    slowlight("resume", copy)
+    assert (copy / "partitions.csv").read_text() == "".join(grown + grown[-1:])
+
+
 def test_rows_missing_from_the_end_of_a_table(sampled, tmp_path):
     assert "flows.csv has" in doctored(sampled, tmp_path / "flows", "flows.csv", list.pop)
     assert "summary counts" in doctored(sampled, tmp_path / "files", "files.csv", list.pop)

@@ -30,3 +30,20 @@ def test_the_flows_of_a_job_after_the_stop_are_counted(lab):
         summary["jobs"][job]["flows"] += 1
         file.write_text(json.dumps(summary))
         assert f"jobs/{job}/flows" in slowlight("verify", output.path, status=1).stdout
+
+
+@pytest.mark.parametrize("rate, traffic, known", [
+    ("1Mbps", {"ring_all_reduce": {"size": "1000GB"}}, 8),
+    ("1kbps", {"ring_all_reduce": {"size": "400MB"}}, 20),
+    ("1kbps", {"all_to_all": {"size": "300MB"}}, 12),
+    ("1kbps", {"permutation": {"size": "1000GB"}}, 0),
+    ("1kbps", {"sizes": "1000GB", "load": 0.5, "duration": "1s", "permutation": {"size": "1000GB"}}, 0)])
+def test_an_ideal_beyond_all_times_that_can_be_told_is_empty(lab, rate, traffic, known):
+    output = lab.run(experiment(PLAYER, topology=fat_tree(1, 2, 2, rate=rate), traffic=traffic, stop="1s"))
+    assert [job["ideal_ns"] for job in output.summary["jobs"]] == [None]
+    assert (output.summary["flows"]["offered_load"] is None) == ("duration" not in traffic)
+    ideals = [int(flow["ideal_ns"]) for flow in output.table("flows.csv") if flow["ideal_ns"]]
+    begins = [int(flow["earliest_ns"] or 0) for flow in output.table("job_flows.csv")]
+    assert len(ideals) == known and max(ideals + begins) < 53 * 86400 * 10**9
+    slowlight("verify", output.path)
+    slowlight("report", output.path, "-o", lab.path / "report.html")

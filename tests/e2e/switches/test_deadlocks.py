@@ -1,7 +1,7 @@
 """A deadlock is known by who waits for whom, however short or long its pauses have been."""
 import pytest
 
-from harness import experiment, program
+from harness import experiment, program, slowlight
 from switches.test_fabric import deadlock, ring
 
 
@@ -41,3 +41,20 @@ def test_a_ring_of_long_links_that_drains_is_no_deadlock(lab, stop):
     assert lab.run(settings).summary["packets"]["in_flight"] == 0
     cut = lab.run({**settings, "stop": stop}).summary
     assert cut["counters"]["paused_ns"] > 5_000_000 and cut["warnings"] == []
+
+
+def test_the_paused_time_of_many_ports_in_a_month_long_deadlock_is_exact(lab):
+    (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n" + "".join(
+        f"{host},{(host + 64) % 160},100000000,100000\n" for host in range(160)))
+    links = [link for i in range(5) for link in ([f"{32 * i}-{32 * i + 31}", f"s{i}"],
+                                                 {"between": [f"s{i}", f"s{(i + 1) % 5}"], "count": 10})]
+    output = lab.run(experiment(
+        program("all", "rdma", "{index}", "{flows}"), stop="720h", traffic={"file": "flows.csv"},
+        topology={"graph": {"hosts": 160, "switches": [f"s{i}" for i in range(5)], "links": links}},
+        switch={"shared_buffer": {"size": "4MB"}, "pfc": {"priorities": [0]}, "routing": "spray"},
+        host={"rdma": {"transport": "dcqcn"}}))
+    run_ns = 720 * 3600 * 10**9
+    [paused_ns] = [int(row["paused_ns"]) for row in output.table("counters.csv") if row["node"] == "s0"]
+    assert 0 < 10 * run_ns - paused_ns < 10 * 200_000
+    assert 0 < 210 * run_ns - output.summary["counters"]["paused_ns"] < 210 * 200_000
+    slowlight("verify", output.path)
