@@ -44,7 +44,10 @@ TEST_F(Goodput, a_packet_counts_evenly_from_its_first_bit_to_its_last) {
   GoodputMeter& meter = start({{kTimeZero + 980ns, kTimeZero + 2us}, {.to = kTimeZero + 1990ns}, 1us});
   meter.count_stream(packet_at(1030ns, 1), 1000);
   meter.count_opaque(packet_at(2020ns, 2), 500);
-  meter.count_opaque(packet_at(1500ns, 0, contract::kProtocolIcmp), 64);
+  Bearer icmp = packet_at(1500ns, 0, contract::kProtocolIcmp);
+  meter.count_opaque(icmp, 99);
+  icmp.is_echo_reply = true;
+  meter.count_opaque(icmp, 64);
   EXPECT_EQ(table(), (Table{{{kTimeZero, 1}, 700},
                             {{kTimeZero + 1us, 0}, 64},
                             {{kTimeZero + 1us, 1}, 300},
