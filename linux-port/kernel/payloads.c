@@ -31,6 +31,15 @@ bool __wrap_sk_page_frag_refill(struct sock *sk, struct page_frag *room)
 	return true;
 }
 
+/* A module's __va(). */
+void *library_address_of(unsigned long physical)
+{
+	if (!pfn_valid(PHYS_PFN(physical)))
+		return __va(physical);
+	return page_address(pfn_to_page(PHYS_PFN(physical))) + offset_in_page(physical);
+}
+EXPORT_SYMBOL(library_address_of);
+
 /* Stands in for __alloc_pages(). A protocol that fills its own buffers asks as skb_page_frag_refill() does. */
 struct page *library_alloc_for_module(gfp_t flags, unsigned int order, int node, nodemask_t *nodes)
 {

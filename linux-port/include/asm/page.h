@@ -41,9 +41,16 @@ extern char library_base[];
 #else /* Some pages have a second address: see kernel/payloads.c. */
 #define NOTED_SHIFT 30
 #define __pa(x) (((unsigned long)(x)-PAGE_OFFSET) & ~(1UL << NOTED_SHIFT))
-#define page_to_virt(page) (__va(page_to_phys(page)) + (((page)->flags >> PG_arch_1 & 1) << NOTED_SHIFT))
+#define page_to_virt(page) \
+	(library_first_address(page_to_phys(page)) + (((page)->flags >> PG_arch_1 & 1) << NOTED_SHIFT))
 #endif
-#define __va(x) ((void *)((unsigned long)(x) + PAGE_OFFSET))
+#define library_first_address(x) ((void *)((unsigned long)(x) + PAGE_OFFSET))
+void *library_address_of(unsigned long physical);
+#if defined(MODULE) && !defined(CONFIG_LIBRARY_COUNTED) /* which may reach a payload so, as a device does */
+#define __va(x) library_address_of((unsigned long)(x))
+#else
+#define __va(x) library_first_address(x)
+#endif
 #define virt_to_pfn(x) (__pa(x) >> PAGE_SHIFT)
 #define pfn_to_virt(pfn) __va((pfn) << PAGE_SHIFT)
 #define virt_to_page(x) pfn_to_page(virt_to_pfn(x))

@@ -85,6 +85,7 @@ def test_payloads_that_nearly_repeat_arrive_as_they_were_sent(lab, seed):
 
 
 READER = r"""
+    #include <linux/io.h>
     #include <linux/netdevice.h>
 
     static int tap(struct sk_buff *skb, struct net_device *device, struct packet_type *type,
@@ -96,7 +97,7 @@ READER = r"""
         if (skb->pkt_type == PACKET_OUTGOING && skb->data_len && ++frames % 20 == 0) {
             for (skb_frag_t *part = skb_shinfo(skb)->frags; skb_frag_size(part) && !hash; part++)
                 for (int i = 0; i < skb_frag_size(part); i++)
-                    hash = hash * 31 + ((volatile u8 *)skb_frag_address(part))[i];
+                    hash = hash * 31 + ((volatile u8 *)ADDRESS)[i];
             pr_info("hash %x\n", hash);
         }
         consume_skb(skb);
@@ -107,7 +108,9 @@ READER = r"""
     module_init(start);"""
 
 
-def test_a_module_that_reads_payloads_itself_sees_them_in_every_process(lab):
+@pytest.mark.parametrize("address", [
+    "skb_frag_address(part)", "phys_to_virt(page_to_phys(skb_frag_page(part)) + skb_frag_off(part))"])
+def test_a_module_that_reads_payloads_itself_sees_them_in_every_process(lab, address):
     sender = """
         import os, socket
         os.fork()
@@ -119,7 +122,8 @@ def test_a_module_that_reads_payloads_itself_sees_them_in_every_process(lab):
         door = socket.create_server(("", 9))
         for _ in range(2):
             print(door.accept()[0].makefile("rb").read() == bytes(range(251)) * 40_000)"""
-    host = {"overrides": [{"hosts": 7, **linux(modules=[write_module(lab, "reader", READER)])}]}
+    reader = write_module(lab, "reader", READER.replace("ADDRESS", address))
+    host = {"overrides": [{"hosts": 7, **linux(modules=[reader])}]}
     settings = on_linux(python(0, receiver), python(7, sender, start="1ms"), host=host,
                         measure={"pcap": {"hosts": [0]}, "goodput": [0]})
     quick = run_everywhere(lab, settings)
