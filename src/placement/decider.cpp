@@ -133,6 +133,7 @@ std::vector<double> Decider::first_shares(std::span<const Candidate> all, std::s
   std::vector<double> best;
   double least = INFINITY, on_all = INFINITY;  // dilations
   for (const Grain grain : grains) {
+    if (grain.units < 2) continue;
     const double stride_s = to_seconds(grain.stride);
     const double load = (work_ > 0 ? work_ : kUsualWork * expected_load_) * stride_s;
     const RoundModel model{idle_runners(all, load), /*members=*/16, kRoundTripsPerRound * round_trip_s};

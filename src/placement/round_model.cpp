@@ -14,8 +14,9 @@ using Runner = RoundModel::Runner;
 constexpr double kWander = 0.1;
 // A core is taken for about so long at a time. A machine needs its own in the exchange too, up to this long.
 constexpr double kTheftSeconds = 0.01, kExposedSeconds = 0.01;
-// Finer steps than so many for each member gain nothing, and more in all take too long to search.
-constexpr size_t kUnitsPerMemberMax = 32, kUnitsMax = 512;
+// Finer steps than so many for each member gain nothing. Among many they are coarser, so that the search
+// takes no longer than for so many units in all.
+constexpr double kUnitsPerMemberMax = 32, kUnitsMax = 512;
 // What a unit must save to move, as a share of the deadline over the units' number.
 constexpr double kMoveCost = 0.08;
 constexpr int kDeadlinesTried = 6;
@@ -78,12 +79,13 @@ std::vector<double> best_loads_for(const RoundModel& model, double unit, double 
   };
   const int total = std::reduce(held.begin(), held.end());
   const int gained_max = std::max<int>(2, (total - 1) / model.members + 1);
+  const int most = present.size() > 1 && total > 1 ? total - 1 : total;  // a team has two
   std::vector<double> least(total + 1, INFINITY);
   least[0] = 0;
   std::vector<std::vector<int>> choices(present.size(), std::vector<int>(total + 1));
   for (size_t id = 0; id < present.size(); ++id) {
     std::vector<double> next(total + 1, INFINITY);
-    for (int units = 0; units <= std::min(held[id] + gained_max, total - (present.size() > 1)); ++units) {
+    for (int units = 0; units <= std::min(held[id] + gained_max, most); ++units) {
       const double cost_s = overrun_s(model, model.runners[id], load_of(id, units), deadline_s) +
                             (units > 0 || model.runners[id].stays ? member_s : 0) +
                             kMoveCost * deadline_s / total * std::abs(units - held[id]);
@@ -120,9 +122,11 @@ double RoundModel::round_s(std::span<const double> loads) const {
 
 std::vector<double> RoundModel::best_loads(uint32_t units) const {
   std::vector<double> best = present_loads();
-  const size_t size = members_of(best), finest = std::clamp(kUnitsMax / size, size_t{2}, kUnitsPerMemberMax);
+  const double size = members_of(best);
+  const double finest =
+      std::clamp(std::floor(kUnitsMax / std::sqrt(size * runners.size())), 2.0, kUnitsPerMemberMax);
   const double load = std::reduce(best.begin(), best.end());
-  const double unit = load / std::min<size_t>(units, finest * size);
+  const double unit = load / std::min<double>(units, finest * size);
   double best_s = round_s(best);
   // From the present deadline down to what all could meet, and then that of the best so far.
   const double high_s = 1.25 * slowest_of(*this, best).deadline_s;

@@ -50,6 +50,11 @@ TEST(Teams, a_larger_run_starts_on_all_the_calm_ones) {
   EXPECT_EQ(first_team(all, pods, 21'000, kFar), first(48));
 }
 
+TEST(Teams, all_start_a_run_that_cannot_be_divided) {
+  const Decider::Grain host[] = {{1, 2us}};
+  EXPECT_THAT(first_team(machines(3), host, 1, kFar), SizeIs(3));
+}
+
 TEST(Teams, a_run_starts_on_enough_for_its_memory_and_on_all_workers_of_one_machine) {
   const Decider::Grain racks[] = {{256, 2us}};
   EXPECT_THAT(first_team(machines(1000), racks, 1, kFar), SizeIs(16));

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <numeric>
 
 #include "base/median.hpp"
 #include "base/seconds.hpp"
@@ -47,8 +46,12 @@ std::optional<placement::Placement> Divider::drawn_shares() {
   if (machines_.size() == 1) return {};
   std::vector<double> shares(machines_.size());
   if (draws_.value().below(2) == 0) {
-    for (double& share : shares) share = draws_->below(4) > 0;
-    if (std::reduce(shares.begin(), shares.end()) > 1)
+    placement::Team team;
+    for (PartitionId id = 0; id < shares.size(); ++id) {
+      shares[id] = draws_->below(4) > 0;
+      if (shares[id] > 0) team.push_back(id);
+    }
+    if (team.size() > 1 && team != placement_.team())
       return checked(placement::regroup(layout_, placement_, shares, loads_));
   }
   shares.assign(machines_.size(), 0);
@@ -215,14 +218,16 @@ placement::Remedy Divider::review(VirtualTime start, VirtualTime end, std::span<
   std::vector<MachineInfo> with_spares = machines_;
   with_spares.insert(with_spares.end(), prospects.spares.begin(), prospects.spares.end());
   const std::vector<double> capacities = capacities_of(with_spares);
-  placement::Remedy remedy = decider_.observe(placement_, candidates_of(machines_), end - start, all,
-                                              {prospects.shift_s,
-                                               prospects.move_s,
-                                               wall_s_left(start, end, costs),
-                                               grain_of(placement_).units,
-                                               {capacities.begin() + std::ssize(machines_), capacities.end()},
-                                               prospects.seeks_strongest,
-                                               std::bind_front(&Divider::with_shares, this)});
+  const bool may_part_hosts = placement_.stride <= placement_.lookahead;
+  placement::Remedy remedy =
+      decider_.observe(placement_, candidates_of(machines_), end - start, all,
+                       {prospects.shift_s,
+                        prospects.move_s,
+                        wall_s_left(start, end, costs),
+                        may_part_hosts ? topology_.hosts() : grain_of(placement_).units,
+                        {capacities.begin() + std::ssize(machines_), capacities.end()},
+                        prospects.seeks_strongest,
+                        std::bind_front(&Divider::with_shares, this)});
   keep_needed(remedy.laggards, all, prospects.spares);
   return remedy;
 }
