@@ -26,6 +26,8 @@ constexpr double kUnlike = 1.25;
 
 // A machine is slow if it takes this many times as long as it claims.
 constexpr double kSlowMin = 1.6;
+// Its stalls then end when it sits out. A worker that shares its machine must be slower for that.
+constexpr double kSiblingSlowMin = 4;
 // What one that is not must lose the others, since some are awaited more by their place in a round; and one
 // that sits out.
 constexpr double kStallNoise = 0.3, kIdleStallNoise = 0.15;
@@ -156,7 +158,7 @@ void Decider::start(size_t machines) {
   spells_.assign(machines, {});
 }
 
-// By partition: the others' waiting for it that neither its share nor its robbery explains.
+// By partition: the others' waiting for it that its share does not explain.
 std::vector<double> Decider::stalls_s(const Epoch& epoch) const {
   const auto& [placement, team, all, costs, outlook, forecasts] = epoch;
   std::vector<double> held(all.size()), of_team;
@@ -181,9 +183,7 @@ std::vector<double> Decider::stalls_s(const Epoch& epoch) const {
   for (size_t place = 0; place < team.size(); ++place) {
     const PartitionId id = team[place];
     const double uneven_s = ((epoch.is_slow(id) ? highest_s : epoch.any().critical_s) - mean_s) * per_waiter;
-    const double robbed = forecasts[id].is_crowded ? 0 : all[id].robbed;
-    held[id] =
-        of_team[place] * std::clamp(1 - uneven_s / held_s, 0.0, 1.0) - 2 * robbed / (1 + robbed) * wall_s;
+    held[id] = of_team[place] * std::clamp(1 - uneven_s / held_s, 0.0, 1.0);
   }
   for (PartitionId id = 0; id < held.size(); ++id) {
     const double noise = !epoch.plays(id) ? kIdleStallNoise : epoch.is_slow(id) ? 0 : kStallNoise;
@@ -197,16 +197,24 @@ RoundModel Decider::model_of(const Epoch& epoch) const {
   const std::vector<double> loads = placement.times(std::vector(all.size(), 1.0), forms_.loads());
   const std::vector<double> stalls = stalls_s(epoch);
   const double load_per_byte = sum_of(loads) / (memory_bytes_ + 1);
+  const double round_s = epoch.any().wall_s / epoch.windows();
   RoundModel model{.members = 0};
+  double stalled_s = 0;
   for (PartitionId id = 0; id < all.size(); ++id) {
     const Forms::Forecast& forecast = forecasts[id];
     RoundModel::Runner runner{.load = epoch.plays(id) ? loads[id] + 1e-15 : 0,
                               .s_per_load = forecast.slowness / all[id].capacity,
                               .robbed = forecast.robbed,
                               .stays = !picks_team_ || forecast.is_crowded};
-    const bool goes_with_load =
-        epoch.plays(id) && epoch.is_slow(id) && !forecast.is_sibling && all.size() > 2;
-    (goes_with_load ? runner.delay_s : runner.stall_s) = stalls[id] / epoch.windows();
+    // A gauge lags and may see only part of a loss, so the waits that it could explain count where they are
+    // longer.
+    const double stall_s = stalls[id] / epoch.windows(), robbed = forecast.is_crowded ? 0 : all[id].robbed;
+    const bool is_slow = forecast.with_robbery() >= (forecast.is_sibling ? kSiblingSlowMin : kSlowMin);
+    const double own_s = !epoch.plays(id) || all.size() <= 2 ? 0
+                         : is_slow                           ? stall_s
+                                   : std::min(stall_s, 2 * robbed / (1 + robbed) * round_s);
+    runner.delay_s = std::max(own_s - runner.robbed * runner.load * runner.s_per_load, 0.0);
+    stalled_s += runner.stall_s = stall_s - own_s;
     const double used = epoch.plays(id) ? costs[id].memory_bytes : 0, has = all[id].memory_bytes;
     runner.load_max = kRoomToStay * used > has
                           ? runner.load * (has + 1) / (kRoomToStay * used)
@@ -221,9 +229,9 @@ RoundModel Decider::model_of(const Epoch& epoch) const {
     empty_s.push_back(costs[id].latency_s);
     waits_s.push_back(costs[id].compute_s + costs[id].exchange_s - slowest_s);
   }
-  const double rest_s = std::max(epoch.any().wall_s - slowest_s - sum_of(stalls), 0.0) / epoch.windows();
+  const double rest_s = std::max(round_s - slowest_s / epoch.windows() - stalled_s, 0.0);
   model.exchange_s = std::clamp(std::min(median(waits_s) / epoch.windows(), median(empty_s)), 0.0, rest_s);
-  const double unexplained_s = epoch.any().wall_s / epoch.windows() - model.round_s(model.present_loads());
+  const double unexplained_s = round_s - model.round_s(model.present_loads());
   model.rest_s = std::max(rest_s - model.exchange_s, unexplained_s);
   return model;
 }
@@ -232,10 +240,13 @@ std::optional<Placement> Decider::find_shares(const Epoch& epoch, const RoundMod
                                               std::span<const double> best) {
   const std::vector<double> present = model.present_loads();
   const double load = sum_of(present), present_s = model.round_s(present);
-  // As far as each window's slowest is another machine, other shares save less than they seem to.
+  // As far as each window's slowest is another machine, other shares save less than they seem to. But the
+  // waits for one that leaves have been measured.
   const double lasting = epoch.highest_s() / std::max(epoch.any().critical_s, epoch.highest_s());
   const auto gain_of = [&](std::span<const double> loads) {
-    return lasting * lasting * (1 - model.round_s(loads) / present_s);
+    double sure_s = 0;
+    for (size_t id = 0; id < loads.size(); ++id) sure_s += loads[id] == 0 ? model.runners[id].delay_s : 0;
+    return std::lerp(sure_s, present_s - model.round_s(loads), lasting * lasting) / present_s;
   };
 
   std::vector<double> proposed = present;
@@ -285,8 +296,9 @@ std::vector<Laggard> Decider::find_laggards(const Epoch& epoch, const RoundModel
              stalls ? spell.stalled_s + wall_s : 0};
     if (spell.epochs > 1) suspects.push_back(id);
   }
-  std::ranges::stable_sort(suspects, std::greater(),
-                           [&](PartitionId id) { return std::pair(stall_of(id), pace_of(id)); });
+  std::ranges::stable_sort(suspects, std::greater(), [&](PartitionId id) {
+    return std::tuple(stall_of(id), epoch.plays(id), pace_of(id));
+  });
   // Of two machines neither can sit out.
   for (const PartitionId id : suspects) {
     if (leavers.size() < std::max<size_t>(all.size() > 1, kLeavingMax * all.size()) &&

@@ -104,6 +104,17 @@ TEST(Teams, a_worker_with_a_third_of_its_core_sits_out_and_is_taken_back) {
   }
 }
 
+TEST(Teams, a_worker_that_is_often_stopped_sits_out_though_its_gauge_shows_little) {
+  for (const double reading : {0.0, 0.5}) {
+    OnOneMachine run(3);
+    run.all[2].robbed = reading;
+    run.slowness[2] = reading > 0 ? 2 : 6;
+    run.stalls_s[2] = 0.005;
+    EXPECT_THAT(run.run(2), SizeIs(1));
+    EXPECT_THAT(run.team(), ElementsAre(0, 1));
+  }
+}
+
 TEST(Teams, nobody_sits_out_on_an_evenly_crowded_machine) {
   OnOneMachine run(16);
   Random random(1);
