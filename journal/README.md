@@ -151,6 +151,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 ## Results
 
 - [An audit that is always on](audit.md)
+- [Small records, and a quick `verify`](small-records.md)
 - [One home for statistics](statistics.md)
 - [Goodput is what the receiving stack says](goodput.md)
 - [Counters that are always on](counters.md)

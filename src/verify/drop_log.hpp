@@ -24,8 +24,9 @@ class DropLog {
     int64_t time_ps = -1;
     uint64_t packet = 0;
     uint32_t node = 0;
-    uint8_t nic = 0;     // its index, at a host
-    uint8_t reason = 0;  // its place in kReasons
+    uint8_t nic = 0;           // its index, at a host
+    uint8_t reason = 0;        // its place in kReasons
+    uint16_t usual_ahead = 0;  // so many, from this one on, are neither by a fault nor of the sample
 
     __int128_t place_in_order() const { return __int128_t{time_ps} << 64 | packet; }
     bool is_by_fault() const { return reason >= 3 && reason <= 5; }
@@ -38,11 +39,9 @@ class DropLog {
 
   explicit DropLog(const Record& record);
 
-  // The next drop, if it is before that time. It stays valid until the next call.
-  const Drop* take_before(int64_t time_ps) {
-    if (taken_ == drops_.size() && !next_block()) return nullptr;
-    return drops_[taken_].time_ps < time_ps ? &drops_[taken_++] : nullptr;
-  }
+  // The next drop, if it is before that time. It stays valid until the next call. Unless all are needed, most
+  // of the usual ones are passed over.
+  const Drop* take_before(int64_t time_ps, bool needs_all);
 
   // Throws a BadRecord that names the row of the drop that was taken last.
   void expect(bool condition, std::string_view complaint) const;
@@ -52,16 +51,17 @@ class DropLog {
 
  private:
   void parse(const TableReader& row, Drop& drop) const;
+  std::optional<FrameTable<Drop>::Objection> add_up(ByteView text, std::span<Drop> drops);
   bool next_block();
 
   const Record& record_;
   const NodeIndex places_;
-  FrameTable<Drop> table_;
+  Drop last_;  // of those that are added up
+  Totals totals_;
+  FrameTable<Drop> table_;       // whose threads use all of those
   std::span<const Drop> drops_;  // of the present block
   size_t taken_ = 0;
-  Drop last_;  // of those
   bool has_ended_ = false;
-  Totals totals_;
   std::exception_ptr error_;
 };
 

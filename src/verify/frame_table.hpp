@@ -18,9 +18,20 @@ class FrameTable {
  public:
   using Parse = std::function<void(const TableReader&, Row&)>;
 
-  // Any thread may call `parse`, which checks a row by itself. The table starts with `header`.
-  FrameTable(const Path& path, std::string header, Parse parse)
-      : name_(path.filename()), header_(std::move(header)), parse_(std::move(parse)), file_(path) {}
+  struct Objection {
+    size_t row;  // among those given
+    const char* complaint;
+  };
+  using See = std::function<std::optional<Objection>(ByteView text, std::span<Row> rows)>;
+
+  // Any thread may call `parse`, which checks a row by itself. Any may call `see` too, but with each frame in
+  // turn, and before next() gives it. The table starts with `header`.
+  FrameTable(const Path& path, std::string header, Parse parse, See see = {})
+      : name_(path.filename()),
+        header_(std::move(header)),
+        parse_(std::move(parse)),
+        see_(std::move(see)),
+        file_(path) {}
 
   ~FrameTable() {
     const std::lock_guard lock(mutex_);
@@ -28,7 +39,7 @@ class FrameTable {
     has_room_.notify_all();
   }
 
-  // The next rows, which stay until the next call, as does their text. None at the end.
+  // The next rows, which stay until the next call. None at the end.
   std::span<const Row> next() {
     do {
       if (block_->error) std::rethrow_exception(block_->error);
@@ -39,7 +50,6 @@ class FrameTable {
     } while (block_->rows.empty());
     return block_->rows;
   }
-  ByteView text() const { return block_->text; }
 
   // Throws a BadRecord that names `row`, which is one of those.
   template <class... Args>
@@ -59,7 +69,7 @@ class FrameTable {
     size_t parsed_bytes = 0;
     std::exception_ptr error;  // in place of rows
     bool is_last = false;      // likewise
-    bool is_ready = false;
+    bool is_parsed = false, is_ready = false;
   };
 
   void take_block() {
@@ -105,8 +115,27 @@ class FrameTable {
     }
     if (!lock) lock.lock();
     has_ended_ |= block.is_last;
-    block.is_ready = true;
-    if (&block == block_) is_filled_.notify_one();
+    block.is_parsed = true;
+    if (std::exchange(is_seeing_, true)) return;
+    for (Block* next = nullptr;
+         std::exchange((next = &blocks_[(seen_ + 1) % blocks_.size()])->is_parsed, false); ++seen_) {
+      lock.unlock();
+      show(*next);
+      lock.lock();
+      next->is_ready = true;
+      if (next == block_) is_filled_.notify_one();
+    }
+    is_seeing_ = false;
+  }
+
+  void show(Block& block) {
+    if (!see_ || block.rows.empty()) return;
+    if (const auto objection = see_(block.text, block.rows)) {
+      block.error = std::make_exception_ptr(
+          BadRecord("{}:{}: {}", name_, rows_seen_ + objection->row + 1, objection->complaint));
+      block.rows.clear();
+    }
+    rows_seen_ += block.rows.size();
   }
 
   // No helper has started yet.
@@ -133,7 +162,8 @@ class FrameTable {
   }
 
   void throw_at_next_row() const {
-    TableReader row(name_, text().substr(block_->parsed_bytes), columns_, rows_before_ + block_->rows.size());
+    TableReader row(name_, ByteView(block_->text).substr(block_->parsed_bytes), columns_,
+                    rows_before_ + block_->rows.size());
     row.next();
     Row ignored;
     parse_(row, ignored);
@@ -141,8 +171,10 @@ class FrameTable {
 
   const std::string name_, header_;
   const Parse parse_;
+  const See see_;
   const size_t threads_ = busy_threads();
   size_t columns_ = 0;
+  uint64_t rows_seen_ = 1;
   uint64_t rows_before_ = 1;  // those of block_
 
   std::mutex mutex_;  // guards what follows, but a block's content is its filler's and then the caller's
@@ -150,8 +182,8 @@ class FrameTable {
   FrameReader file_;
   std::vector<Block> blocks_{2 * threads_ + 1};  // a ring
   Block* block_ = blocks_.data();                // the caller's
-  size_t taken_ = 0, begun_ = 0;                 // frames
-  bool has_ended_ = false;
+  size_t taken_ = 0, seen_ = 0, begun_ = 0;      // frames
+  bool is_seeing_ = false, has_ended_ = false;
   std::vector<Aside> helpers_;  // last, so that they end first
 };
 

@@ -6,21 +6,10 @@
 #include "verify/checks.hpp"
 #include "verify/faults.hpp"
 #include "verify/frame_table.hpp"
+#include "verify/packet_hash.hpp"
 
 namespace slowlight::verify {
 namespace {
-
-// The manual's hash, for sampling and for links' checksums, in its three steps.
-uint64_t fold(uint64_t word) { return word ^ word >> 30; }
-uint64_t stir(uint64_t word) {
-  word *= 0xbf58476d1ce4e5b9;
-  return (word ^ word >> 27) * 0x94d049bb133111eb;
-}
-uint64_t scramble(uint64_t word) { return stir(fold(word)) ^ stir(fold(word)) >> 31; }
-
-// The last step changes none of the top bits.
-bool is_sampled_fold(uint64_t folded) { return stir(folded) >> 52 == 0; }
-bool is_sampled(uint64_t packet) { return is_sampled_fold(fold(packet)); }
 
 // Among a host's packets of these numbers.
 int64_t count_sampled_of(uint64_t host, int64_t seq, int64_t end) {
@@ -29,7 +18,7 @@ int64_t count_sampled_of(uint64_t host, int64_t seq, int64_t end) {
   while (seq < end) {
     const uint64_t packet = host << 32 | (seq & UINT32_MAX);
     if (seq % kBlock != 0 || end - seq < kBlock) {
-      found += is_sampled(packet) ? 1 : 0;
+      found += is_in_sample(packet) ? 1 : 0;
       ++seq;
       continue;
     }
@@ -172,17 +161,19 @@ class Journeys {
   }
 
   // A trace that starts late meets packets in the middle of their journeys.
-  bool may_appear(uint64_t packet) const { return record_.summary.trace_from_ps > 0 && !is_sampled(packet); }
+  bool may_appear(uint64_t packet) const {
+    return record_.summary.trace_from_ps > 0 && !is_in_sample(packet);
+  }
 
   int64_t traced_until_ps(uint64_t packet) const {
-    return is_sampled(packet) ? INT64_MAX : record_.summary.trace_to_ps;
+    return is_in_sample(packet) ? INT64_MAX : record_.summary.trace_to_ps;
   }
 
   void take(const Event& event) {
     trace_.expect(event, event.time_ps >= now_ps_, "time goes backwards");
     now_ps_ = event.time_ps;
     take_drops_before(now_ps_);
-    has_unsampled_ |= !is_sampled(event.packet);
+    has_unsampled_ |= !is_in_sample(event.packet);
     event.leaves ? transmit(event) : arrive(event);
   }
 
@@ -197,7 +188,7 @@ class Journeys {
                     "the packet is sent twice, or by another host");
       trace_.expect(event, record_.rules.follows(std::exchange(seqs_[link_id], event.seq), event.seq),
                     "the host has sent a later packet already");
-      sampled_ += is_sampled(packet) ? 1 : 0;
+      sampled_ += is_in_sample(packet) ? 1 : 0;
     } else if (is_new) {
       trace_.expect(event, may_appear(packet) || packet >> 32 == link.from, "the packet never arrived here");
     } else {
@@ -249,21 +240,21 @@ class Journeys {
     live_.erase(entry);
   }
 
-  [[gnu::flatten]] void take_drops_before(int64_t time_ps) {
-    while (const DropLog::Drop* drop = drops_.take_before(time_ps)) {
+  void take_drops_before(int64_t time_ps) {
+    const bool needs_all = has_unsampled_ || is_whole();
+    while (const DropLog::Drop* drop = drops_.take_before(time_ps, needs_all)) {
       const uint64_t packet = drop->packet;
       if (drop->is_by_fault()) {
         drops_.expect(faults_.allows_drop(drop->node, DropLog::kReasons[drop->reason], drop->time_ps),
                       "no such fault struck a link to that place then");
       }
-      if (!has_unsampled_ && !is_whole() && !is_sampled(packet)) continue;  // spares most drops the look-up
       const auto entry = live_.find(packet);
       if (entry == live_.end()) {
         // A message may be dropped by its maker, or lost on its last link.
         const bool is_at_end =
             !record_.is_host(packet >> 32) && (packet >> 32 == drop->node || drop->is_by_fault());
         const bool must_be_live =
-            !record_.is_host(drop->node) && !is_at_end && (is_whole() || is_sampled(packet));
+            !record_.is_host(drop->node) && !is_at_end && (is_whole() || is_in_sample(packet));
         drops_.expect(!must_be_live, "the trace shows that the packet was not there");
         continue;
       }
