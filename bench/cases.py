@@ -57,6 +57,31 @@ SPRAYED = {"host.rdma.transport": "nscc",
 EXPERTS = {"traffic.training_step": "{forward: 100us, microbatches: 1, tensor: {ranks: 8}, "
                                     "data: {size: 64kB}, expert: {ranks: 32, size: 512kB}}"}
 
+# Loads on networks of odd shapes and unequal latencies. See journal/untuned-rdma-loads.md.
+MIXED = {"topology": "{fat_tree: {pods: 3, racks_per_pod: 5, hosts_per_rack: 7, rack_uplinks: 3, "
+                     "pod_uplinks: 6}, rate: {host: 100Gbps, aggregation: 200Gbps, core: 400Gbps}, "
+                     "latency: {host: 600ns, aggregation: 1300ns, core: 3100ns}}",
+         "switch.shared_buffer.size": "9MB", "switch.pfc": "{priorities: [0]}",
+         "traffic": "{sizes: websearch, load: 0.55, duration: 40ms, "
+                    "incast: {senders: 23, size: 300kB, load: 0.04}}"}
+TRIMMED = {"variant": "nscc", "switch.routing": "spray", "switch.port_buffer": "150kB",
+           "switch.ecn": "{min: 30kB, max: 120kB, probability: 1, at: dequeue}",
+           "topology": "{fat_tree: {pods: 5, racks_per_pod: 3, hosts_per_rack: 6, rack_uplinks: 5, "
+                       "pod_uplinks: 10}, rate: 200Gbps, "
+                       "latency: {host: 350ns, aggregation: 900ns, core: 1700ns}}",
+           "traffic": "{sizes: websearch, load: 0.5, duration: 15ms, "
+                      "incast: {senders: 17, size: 500kB, load: 0.05}}"}
+FLAPPING = {"topology": "{fat_tree: {pods: 5, racks_per_pod: 3, hosts_per_rack: 9, rack_uplinks: 7, "
+                        "pod_uplinks: 21}, latency: {host: 1us, aggregation: 1500ns, core: 4300ns}}",
+            "faults": "[{links: fabric, share: 8%, down: true, every: 3ms, for: 400us, timing: random, "
+                      "reroute: 50us, until: 30ms}]",
+            "traffic": "{sizes: websearch, load: 0.4, duration: 30ms}"}
+DRAGONFLY = {"variant": "hpcc", "switch.pfc": "{priorities: [0]}",
+             "topology": "{dragonfly: {switches_per_group: 3, hosts_per_switch: 5, global_links: 2}, "
+                         "rate: {host: 100Gbps, local: 400Gbps}, "
+                         "latency: {host: 400ns, local: 700ns, global: 5us}}",
+             "traffic": "{sizes: hadoop, load: 0.45, duration: 15ms}"}
+
 
 def cut(duration: str, **more: str) -> dict[str, str]:
     """Settings that shorten the traffic. A `__` in a key stands for a dot."""
@@ -103,6 +128,10 @@ CASES = {
                          MEGABYTES | {"programs": '[{run: [rdma, "{index}", "{flows}", --poll, 1]}]'}, 1),
     "rdma-rpcs": Case("100-byte RDMA writes, each on a new connection", RDMA,
                       {"traffic.sizes": "100B", "traffic.load": "0.01"}, 1),
+    "rdma-mixed": Case("web search and incasts under DCQCN and PFC, on one core", RDMA, MIXED, 1),
+    "rdma-trimmed": Case("those under NSCC, sprayed and trimmed", RDMA, TRIMMED, 1),
+    "rdma-flapping": Case("web search under DCQCN, while links flap", RDMA, FLAPPING, 1),
+    "rdma-dragonfly": Case("Hadoop's sizes under HPCC, on a dragonfly", RDMA, DRAGONFLY, 1),
     "training-256": Case("a small training step on 256 NICs", TRAINING, SMALL_STEP),
     "training-narrow": Case("a sixteenth of the step on 512 NICs and one core", TRAINING, NARROW_STEP, 1),
     "training-sprayed": Case("that with NSCC, sprayed and trimmed", TRAINING, NARROW_STEP | SPRAYED, 1),
