@@ -16,6 +16,9 @@ class DetourCache {
   std::span<const LinkId> next_links(const Topology& topology, const FaultPlan& faults, uint32_t period,
                                      NodeId at, NicId destination);
 
+  // Otherwise they are the topology's, and last as long as that.
+  bool has_made(std::span<const LinkId> links) const { return links.data() == room_.data(); }
+
  private:
   struct Outage {
     std::vector<LinkId> avoided, to_hosts;

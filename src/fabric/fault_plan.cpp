@@ -58,8 +58,8 @@ const FaultPlan::LinkState& FaultPlan::state_of(LinkId link, VirtualTime time) c
   return std::ranges::upper_bound(*by_link_[link], time, {}, &LinkState::from)[-1];
 }
 
-std::optional<DropReason> FaultPlan::loses(LinkId link, uint64_t packet_id, VirtualTime arrival) const {
-  if (!touches(link)) return std::nullopt;
+std::optional<DropReason> FaultPlan::loss_by_history(LinkId link, uint64_t packet_id,
+                                                     VirtualTime arrival) const {
   const LinkState& state = state_of(link, arrival);
   if (state.loss_threshold == 0) return state.down;
   return draws::loss(seed_, link, packet_id) < state.loss_threshold ? DropReason::kLinkLoss : state.down;

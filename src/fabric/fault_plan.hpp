@@ -19,7 +19,9 @@ class FaultPlan {
   bool touches(LinkId link) const { return !by_link_.empty() && by_link_[link] != nullptr; }
 
   // Why the packet whose last bit arrives at `arrival` is lost, if it is. The first fault listed counts.
-  std::optional<DropReason> loses(LinkId link, uint64_t packet_id, VirtualTime arrival) const;
+  std::optional<DropReason> loses(LinkId link, uint64_t packet_id, VirtualTime arrival) const {
+    return touches(link) ? loss_by_history(link, packet_id, arrival) : std::nullopt;
+  }
 
   // Whether the link ever has another rate than its own.
   bool slows(LinkId link) const;
@@ -52,6 +54,7 @@ class FaultPlan {
   using History = std::vector<LinkState>;  // from time zero
 
   static History history_of(const std::vector<const Fault*>& faults);
+  std::optional<DropReason> loss_by_history(LinkId link, uint64_t packet_id, VirtualTime arrival) const;
   const LinkState& state_of(LinkId link, VirtualTime time) const;
 
   const std::vector<Fault>& faults_;

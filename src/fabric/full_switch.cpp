@@ -283,6 +283,12 @@ inline void FullSwitch::send_packet(uint32_t port, uint32_t eligible, VirtualTim
   if (admission_.buffer.may_resume_senders()) resume_senders(now);
 }
 
+[[gnu::flatten]] void FullSwitch::deal_one_by_one(std::span<Packet> arrivals, Workspace& workspace) {
+  workspace.sorter.deal(
+      arrivals, ports_.size(), [&](Packet& packet) { return find_port(packet, workspace); },
+      [&](uint32_t port) { prefetch_bytes(&ports_[port], sizeof(SwitchPort)); });
+}
+
 uint32_t FullSwitch::port_for(Packet& packet, Workspace& workspace) { return find_port(packet, workspace); }
 void FullSwitch::let_in(Packet& packet, uint32_t port, Workspace& workspace) {
   arrive(packet, port, workspace);

@@ -45,6 +45,7 @@ class FullSwitch final : public SwitchElement {
   // full_switch.cpp
   void run_together(std::span<Packet> arrivals, VirtualTime horizon, Workspace& workspace);
   void run_port(uint32_t port, PortArrivals arrivals, VirtualTime horizon, Workspace& workspace);
+  void deal_one_by_one(std::span<Packet> arrivals, Workspace& workspace);
   bool survives_link(const Packet& packet, Workspace& workspace);
   uint32_t find_port(Packet& packet, Workspace& workspace);
   void arrive(Packet& packet, uint32_t port, Workspace& workspace);

@@ -74,9 +74,7 @@ void FullSwitch::deal_out(std::span<Packet> arrivals, Workspace& workspace) {
   const TreeRoute* tree = router_.tree();
   if (tree != nullptr && (!has_faulty_input_ || std::ranges::none_of(arrivals, is_lost)))
     return deal_by_tree(arrivals, *tree, sprays_, extras_.data(), workspace);
-  workspace.sorter.deal(
-      arrivals, ports_.size(), [&](Packet& packet) { return port_for(packet, workspace); },
-      [&](uint32_t port) { prefetch_bytes(&ports_[port], sizeof(SwitchPort)); });
+  deal_one_by_one(arrivals, workspace);
 }
 
 [[gnu::target("avx2,bmi2"), gnu::flatten]] void FullSwitch::run_alone(uint32_t port, PortArrivals arrivals,

@@ -33,15 +33,16 @@ inline std::span<const LinkId> Router::usual_candidates(const Packet& packet) co
                                             : links_.subspan(tree_.first_up);
 }
 
-uint32_t Router::route_by_list(Packet& packet, Workspace& workspace) {
-  const std::span<const LinkId> links =
-      period_.number == 0 ? usual_candidates(packet)
-                          : workspace.detours.next_links(network_.topology, network_.faults, period_.number,
-                                                         node_, packet.destination);
+void Router::require_own(std::span<const LinkId> links, const Packet& packet) const {
   const auto is_own = [&](LinkId link) { return network_.form->sender(link) == id_; };
   if (period_.number != 0 && network_.is_promising(id_) && !std::ranges::all_of(links, is_own))
     throw BrokenSwitchPromise(network_.topology.name(node_), "got a packet on a detour",
                               packet.time + Duration{1});
+}
+
+uint32_t Router::route_by_policy(Packet& packet, Workspace& workspace) {
+  const std::span<const LinkId> links =
+      period_.number == 0 ? usual_candidates(packet) : present_candidates(packet, workspace);
   if (links.empty()) return kNoPort;
   if (own_ != nullptr && own_->routes(packet, links)) return own_->route(packet, links, workspace);
   // A flowlet goes on while a fault leaves it only one of its ports.

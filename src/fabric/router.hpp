@@ -6,6 +6,7 @@
 #include "fabric/admission.hpp"
 #include "fabric/draws.hpp"
 #include "fabric/own_policy.hpp"
+#include "fabric/route_memo.hpp"
 
 namespace slowlight {
 
@@ -55,15 +56,16 @@ class Router : SwitchView {
     // the lists know that there is no way to another plane.
     const bool is_as_before = !period_.avoids_any && network_.topology.islands() == 1 &&
                               ports_.size() == network_.topology.links_of(node_).size();
-    routes_by_tree_ =
-        (period_.number == 0 || is_as_before) && network_.topology.fat_tree() && coupling(tier_) == 0;
+    routes_by_tree_ = (period_.number == 0 || is_as_before) && network_.topology.fat_tree() && only_draws_;
     return period_.until;
   }
 
   // After follow_faults() for the packet's time.
   uint32_t route(Packet& packet, Workspace& workspace) {
-    if (!routes_by_tree_) return route_by_list(packet, workspace);
-    return tree_.port(packet.destination, draw(tier_, salt_, packet, tree_.up_ports));
+    if (routes_by_tree_) return tree_.port(packet.destination, draw(tier_, salt_, packet, tree_.up_ports));
+    if (!only_draws_) return route_by_policy(packet, workspace);
+    const std::span<const LinkId> links = present_candidates(packet, workspace);
+    return links.empty() ? kNoPort : links[draw(tier_, salt_, packet, links.size())] - first_port_;
   }
 
   // Whether the routes that it has taken up hold so long; and those, if they are a whole tree's.
@@ -92,7 +94,12 @@ class Router : SwitchView {
   };
   using Flowlets = std::unordered_map<uint32_t, Flowlet>;  // by flow
 
-  uint32_t route_by_list(Packet& packet, Workspace& workspace);
+  uint32_t route_by_policy(Packet& packet, Workspace& workspace);
+  std::span<const LinkId> present_candidates(const Packet& packet, Workspace& workspace) {
+    return memo_.next_links(period_.number, packet.destination, workspace.detours,
+                            [&](std::span<const LinkId> links) { require_own(links, packet); });
+  }
+  void require_own(std::span<const LinkId> links, const Packet& packet) const;
   std::span<const LinkId> usual_candidates(const Packet& packet) const;
   LinkId choose(const Packet& packet, std::span<const LinkId> links) const;
   LinkId least_loaded(const Packet& packet, std::span<const LinkId> links, uint32_t drawn) const;
@@ -100,7 +107,9 @@ class Router : SwitchView {
 
   TreeRoute tree_{network_, id_};
   bool routes_by_tree_ = false;  // in this period
+  const bool only_draws_ = coupling(tier_) == 0;
   FaultPlan::Period period_;
+  RouteMemo memo_{network_.topology, network_.faults, node_};
   const Admission& admission_;
   OwnPolicy* const own_;                  // or null
   const std::span<const LinkId> links_ =  // by port
