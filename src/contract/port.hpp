@@ -364,8 +364,7 @@ struct Port {
   uint32_t holder;     // the slot of the process that has the turn
   void* parked_stack;  // where that process goes on; null before the host starts
 
-  Footprint footprint;  // the worker does not read it
-
+  Footprint footprint;                      // the worker does not read it
   alignas(64) uint8_t buffer_states[1024];  // see transmit_pool.hpp
   NicPort nics[kNics];
   VirtualTime last_exit;    // of a process; kept by the host
@@ -380,6 +379,7 @@ struct Port {
   uint64_t output_bytes;             // of the journal since time zero, without measurements
   VirtualTime goodput_pending_from;  // arrivals from this time on may yet add to goodput.csv
   Rate sending_rates[kHostNicsMax];  // with `has_slowed_nics`: set by the worker for each activation
+  VirtualTime sending_ends[kHostNicsMax];  // of last packets that met another rate; the host clears these
   HostConfig config;
   ProcessSlot processes[kProcessesMax];
   Receipt receipts[kReceiptsMax];

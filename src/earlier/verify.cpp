@@ -84,6 +84,7 @@ struct Model14Rules : verify::Rules {
   std::vector<verify::LoadRow> read_loads(const Record& record) const override {
     return read_model_14_loads(record);
   }
+  bool changes_rates_within_packets() const override { return false; }
 };
 
 // Model 1's own folders lack what they gained if the release of model 2 rebuilt them.

@@ -169,8 +169,7 @@ Rate slowest_rate(const std::vector<Fault>& faults, const Topology& topology, Li
   Rate rate = topology.link(link).rate;
   for (const Fault& fault : faults) {
     if (fault.kind == Fault::Kind::kSlow && fault.rate < rate && fault.from < during.to &&
-        fault.until > during.from - fault.rate.serialization(topology.mtu()) &&
-        std::ranges::count(fault.links, link) != 0)
+        fault.until > during.from && std::ranges::count(fault.links, link) != 0)
       rate = fault.rate;
   }
   return rate;

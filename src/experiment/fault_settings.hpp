@@ -53,7 +53,7 @@ std::vector<LinkId> links_avoided(const std::vector<Fault>& faults, const Topolo
 // The most switches on a path between two hosts, on any detour too.
 uint32_t most_switches_ever(const std::vector<Fault>& faults, const Topology& topology);
 
-// The lowest of any packet that a link may be sending `during` a period.
+// The lowest that a link has `during` a period.
 Rate slowest_rate(const std::vector<Fault>& faults, const Topology& topology, LinkId link,
                   Period during = {});
 

@@ -71,17 +71,31 @@ bool FaultPlan::slows(LinkId link) const {
          });
 }
 
-Rate FaultPlan::rate(LinkId link, VirtualTime start) const {
+Rate FaultPlan::rate(LinkId link, VirtualTime time) const {
   const Rate rate = topology_.link(link).rate;
-  return touches(link) ? std::min(rate, state_of(link, start).rate_max) : rate;
+  return touches(link) ? std::min(rate, state_of(link, time).rate_max) : rate;
 }
 
-RateSpell FaultPlan::rate_spell(LinkId link, VirtualTime start) const {
-  if (!touches(link)) return {rate(link, start)};
-  const LinkState *state = &state_of(link, start), *end = std::to_address(by_link_[link]->end());
+RateSpell FaultPlan::rate_spell(LinkId link, VirtualTime time) const {
+  if (!touches(link)) return {rate(link, time)};
+  const LinkState *state = &state_of(link, time), *end = std::to_address(by_link_[link]->end());
   const LinkState* next =
       std::find_if(state, end, [&](const LinkState& later) { return later.rate_max != state->rate_max; });
-  return {rate(link, start), next == end ? kNever : next->from};
+  return {rate(link, time), next == end ? kNever : next->from};
+}
+
+Duration FaultPlan::serialization(LinkId link, uint32_t ip_bytes, VirtualTime start) const {
+  const Rate own = topology_.link(link).rate;
+  if (!touches(link)) return own.serialization(ip_bytes);
+  uint64_t left = wire_bytes(ip_bytes) * uint64_t{8'000'000'000'000};  // in trillionths of a bit
+  const LinkState *state = &state_of(link, start), *last = &by_link_[link]->back();
+  for (VirtualTime now = start;; ++state) {
+    const uint64_t rate = std::min(own, state->rate_max).bits_per_second;
+    const Duration rest{(left + rate - 1) / rate};
+    if (state == last || rest <= state[1].from - now) return now + rest - start;
+    left -= rate * to_ps(state[1].from - now);
+    now = state[1].from;
+  }
 }
 
 FaultPlan::Period FaultPlan::period_at(VirtualTime time) const {

@@ -26,11 +26,13 @@ class FaultPlan {
   // Whether the link ever has another rate than its own.
   bool slows(LinkId link) const;
 
-  // For a packet that begins at `start`.
-  Rate rate(LinkId link, VirtualTime start) const;
+  Rate rate(LinkId link, VirtualTime time) const;
 
   // The same, and how long that holds.
-  RateSpell rate_spell(LinkId link, VirtualTime start) const;
+  RateSpell rate_spell(LinkId link, VirtualTime time) const;
+
+  // Of a packet that begins at `start`. Each bit leaves at the rate of its own time.
+  Duration serialization(LinkId link, uint32_t ip_bytes, VirtualTime start) const;
 
   // A stretch of time in which routing avoids the same links.
   struct Period {

@@ -232,7 +232,7 @@ void FullSwitch::serve(uint32_t port, VirtualTime now, Workspace& workspace) {
 }
 
 inline Duration FullSwitch::serialization(uint32_t port, uint32_t bytes, VirtualTime now) const {
-  if (extras_[port].is_slowed) return network_.faults.rate(first_port_ + port, now).serialization(bytes);
+  if (extras_[port].is_slowed) return network_.faults.serialization(first_port_ + port, bytes, now);
   return extras_[port].rules.serialization(bytes);
 }
 

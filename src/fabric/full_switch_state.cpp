@@ -25,8 +25,8 @@ VirtualTime FullSwitch::quiet_from(uint32_t input, uint32_t priority, VirtualTim
   if (((to_pause(input) & extras_[input].advertised) >> priority & 1) == 0 || paused > now) return kNever;
   const Topology& topology = network_.topology;
   const LinkId link = topology.link(first_port_ + input).reverse;
-  const Rate rate = slowest_rate(network_.experiment.faults, topology, link, {paused, paused + Duration{1}});
-  return paused + rate.serialization(topology.mtu()) + topology.link(link).latency + latency_;
+  return paused + network_.faults.serialization(link, topology.mtu(), paused) + topology.link(link).latency +
+         latency_;
 }
 
 // A switch that pauses nobody is in no deadlock.

@@ -124,6 +124,12 @@ class Egress {
   // For the packets that start from now on.
   void set_rate(Rate rate);
 
+  // For the one on the wire, if the rate changes under it.
+  void end_packet_at(VirtualTime end) {
+    free_at_ = end;
+    schedule();
+  }
+
   // The first NIC's is to be run at this time, which is kNever if it has nothing. Any other has a Timer.
   VirtualTime next_start() const { return next_start_; }
   void start_next();

@@ -27,8 +27,11 @@ Nic::Nic(contract::NicPort& cable, const HostContext& context, HostHooks hooks)
 }
 
 [[gnu::noinline]] void Nic::follow_rates() {
-  for (uint32_t index = 0; index < context_.port.config.nics; ++index)
+  for (uint32_t index = 0; index < context_.port.config.nics; ++index) {
     egress(index).set_rate(context_.port.sending_rates[index]);
+    if (const VirtualTime end = std::exchange(context_.port.sending_ends[index], kTimeZero); end != kTimeZero)
+      egress(index).end_packet_at(end);
+  }
 }
 
 // False if the packet is not to be listed.

@@ -51,7 +51,9 @@ struct Common {
   std::function<bool(NicId from, NicId to)> reaches;  // `to` may be any number
   std::function<PathTimes(const Exchange&, VirtualTime now)> survey;
   std::function<RateSpell(NicId, VirtualTime)> sending_rate;  // empty if no fault can slow a NIC
-  std::function<Rate(NicId)> slowest_peer;                    // see nic_device::slowest_mbps
+  std::function<Duration(NicId, uint32_t ip_bytes, VirtualTime start)>
+      sending_time;                         // across a change of that
+  std::function<Rate(NicId)> slowest_peer;  // see nic_device::slowest_mbps
 
   // Which of two NICs of a host comes first, if packets reach them in the same picosecond.
   std::function<bool(NicId, NicId, VirtualTime)> wins_tie = [](NicId first, NicId second, VirtualTime) {

@@ -175,7 +175,10 @@ void Nic::put_on_cable(const Outgoing& packet) {
   if (now_ >= sending_.until) [[unlikely]]
     sending_ = bus_.common.sending_rate(id_, now_);
   Departure& sent = bus_.cables->departures.emplace_back();
-  launch(sent, sending_.rate.serialization(packet.bytes), packet.bytes);
+  Duration time = sending_.rate.serialization(packet.bytes);
+  if (now_ + time > sending_.until) [[unlikely]]
+    time = bus_.common.sending_time(id_, packet.bytes, now_);
+  launch(sent, time, packet.bytes);
   sent.body = packet.frame;
   sent.destination = packet.destination;
   sent.bytes = packet.bytes;

@@ -25,8 +25,8 @@ bool Nic::begin_steady(Stream& stream) {
   if (!transport_.format().may_be_steady || !stream.is_known) return false;
   nic_connection& seen = transport_.connection_at(stream.place);
   const law_connection& own = *law_of(&seen);
-  const VirtualTime until = earliest(time_from_ps(own.flow.send_idle_until), time_from_ps(own.flow.review_at),
-                                     stream.path_until, sending_.until);
+  VirtualTime until = earliest(time_from_ps(own.flow.send_idle_until), time_from_ps(own.flow.review_at),
+                               stream.path_until, sending_.until);
   if (until <= now_) return false;
   const Pair& pair = stream.pair;
   const go_back_n& reliable = delivery_of(seen).reliable;
@@ -38,12 +38,15 @@ bool Nic::begin_steady(Stream& stream) {
       ack_every > UINT16_MAX)
     return false;
   const auto bytes = static_cast<uint16_t>(pair.payload_bytes + brief::kDataOverheadBytes);
+  const Duration packet_time = sending_.rate.serialization(bytes);
+  until = earliest(until, sending_.until - packet_time);  // a later packet would meet another rate
+  if (until <= now_) return false;
   stream.steady = {.until = until,
                    .asked = reliable.asked,
                    .rate = own.flow.rate,
                    .pace = own.pacer,
                    .pattern = {.start = kTimeZero,
-                               .end = kTimeZero + sending_.rate.serialization(bytes),
+                               .end = kTimeZero + packet_time,
                                .destination = pair.peer,
                                .bytes = bytes,
                                .source_port = port_for(pair.first_path + path),

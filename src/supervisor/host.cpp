@@ -220,7 +220,7 @@ void Host::end_activation() {
   }
   watch.fired = port_.overdue = false;
   if (rdma_) rdma_->end_activation();
-  wake_ = std::min(wake, kNever);
+  wake_ = std::min(wake, packets_.take_first_corrected_end());
   clock_ = std::clamp(now, clock_, interval_.horizon);
   if (programs_alive != programs_alive_)
     context_.progress.add_programs(int64_t{programs_alive} - programs_alive_, last_exit_of(port_, clock_));

@@ -78,6 +78,14 @@ VirtualTime HostPackets::follow_rates(VirtualTime time) {
   return until;
 }
 
+// Both ends lie beyond the change of rate, and so beyond this activation.
+[[gnu::noinline]] void HostPackets::correct_end(const contract::Departure& departure, VirtualTime start) {
+  const LinkId link = context_.topology.link_of(nic_of(id_, departure.nic));
+  const VirtualTime end = start + context_.faults.serialization(link, departure.bytes, start);
+  port_.sending_ends[departure.nic] = cable_of(departure.nic).free = end;
+  first_corrected_ = std::min(first_corrected_, end);
+}
+
 void HostPackets::prefetch_arrivals(std::span<const Delivery> arrivals) const {
   prefetch_line_to_write(&port_);
   prefetch_line_to_write(port_.buffer_states);
@@ -179,7 +187,9 @@ bool HostPackets::take(const contract::Departure& departure, const Interval& int
     memcpy(ports, packet + header.header_bytes(), sizeof ports);
   }
   cable.free = departure.time;
-  departures.push_back({start, departure.time, static_cast<uint32_t>(first_seq_ + sent_++), body, destination,
+  if (is_slowed_ && cable.free > cable.rate_until) [[unlikely]]
+    correct_end(departure, start);
+  departures.push_back({start, cable.free, static_cast<uint32_t>(first_seq_ + sent_++), body, destination,
                         departure.bytes, ports[0], ports[1], header.protocol, header.tos, header.ttl,
                         static_cast<uint8_t>(departure.nic)});
   if (header.source != cable.address || header.protocol == kFlowInPorts) [[unlikely]]

@@ -46,6 +46,10 @@ class HostPackets {
   // Gives its NICs the rates that they have at a time. Returns when the next of them changes.
   VirtualTime follow_rates(VirtualTime time);
 
+  // After an activation. A packet that lasts beyond such a change ends at another time than its NIC has
+  // reckoned. The host learns that in its next activation, which must come by this time.
+  VirtualTime take_first_corrected_end() { return std::exchange(first_corrected_, kNever); }
+
   // Takes off the front as many as come before the horizon and fit one activation. False if there are none.
   // The port lists `held` already.
   bool choose(std::span<const Delivery>& arrivals, VirtualTime horizon, uint32_t held);
@@ -90,6 +94,7 @@ class HostPackets {
 
   Cable& cable_of(uint32_t index) { return index == 0 ? first_cable_ : further_cables_[index - 1]; }
   bool take(const contract::Departure& departure, const Interval& interval, std::vector<Sent>& departures);
+  void correct_end(const contract::Departure& departure, VirtualTime start);
   bool take(const contract::HostDrop& drop, const Interval& interval);
 
   ArrivalHash arrivals_hash_;
@@ -100,6 +105,7 @@ class HostPackets {
   HostId id_;
   uint32_t first_seq_;
   bool is_slowed_ = false;
+  VirtualTime first_corrected_ = kNever;
   Cable first_cable_;
   std::vector<Cable> further_cables_;
   uint64_t sent_ = 0;

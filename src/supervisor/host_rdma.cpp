@@ -48,6 +48,9 @@ std::unique_ptr<rdma::Common> make_rdma_common(const Experiment& experiment, con
   common->sending_rate = [paths, &topology](NicId nic, VirtualTime now) {
     return paths->faults().rate_spell(topology.link_of(nic), now);
   };
+  common->sending_time = [paths, &topology](NicId nic, uint32_t ip_bytes, VirtualTime start) {
+    return paths->faults().serialization(topology.link_of(nic), ip_bytes, start);
+  };
   common->wins_tie = [seed = experiment.seed, &topology](NicId first, NicId second, VirtualTime time) {
     const auto rank = [&](NicId nic) {
       const LinkId link = topology.uplink(nic).reverse;

@@ -83,7 +83,8 @@ Faults::Fault Faults::read(const YAML::Node& entry) {
           .until_ps = value_or("until", INT64_MAX),
           .every_ps = is_random ? 0 : value_or("every", 0),
           .for_ps = value_or("for", 0),
-          .is_certain = !is_random && !has(entry, "host") && (!has(entry, "links") || strikes_all(entry))};
+          .is_certain = !is_random && !has(entry, "host") && (!has(entry, "links") || strikes_all(entry)),
+          .has_drawn_times = is_random};
 }
 
 Faults::Faults(const Record& record)
@@ -115,6 +116,58 @@ Faults::Faults(const Record& record)
                     record.node_names[link.from], record.node_names[link.to], link.has_faults ? "" : "no ",
                     link.has_faults ? "none" : "one");
   }
+}
+
+int64_t Faults::Fault::next_change_ps(int64_t time_ps) const {
+  if (time_ps < from_ps) return from_ps;
+  if (time_ps >= until_ps) return INT64_MAX;
+  if (every_ps == 0) return until_ps;
+  const int64_t phase_ps = (time_ps - from_ps) % every_ps;
+  return std::min(until_ps, time_ps - phase_ps + (phase_ps < for_ps ? for_ps : every_ps));
+}
+
+int64_t Faults::rate_bps(uint32_t link, int64_t time_ps, bool under_all) const {
+  int64_t least_bps = record_.links[link].rate_bps;
+  for (const uint32_t place : by_link_[link]) {
+    const Fault& fault = faults_[place];
+    if (fault.rate_bps != 0 && (fault.is_certain || under_all) && fault.may_cover(time_ps))
+      least_bps = std::min(least_bps, fault.rate_bps);
+  }
+  return least_bps;
+}
+
+int64_t Faults::done_ps(uint32_t link, int64_t ip_bytes, int64_t start_ps, bool under_all) const {
+  int64_t left = serialization_ps(ip_bytes, 1);  // in trillionths of a bit
+  for (int64_t now_ps = start_ps;;) {
+    int64_t change_ps = INT64_MAX;
+    for (const uint32_t place : by_link_[link]) {
+      if (faults_[place].rate_bps != 0)
+        change_ps = std::min(change_ps, faults_[place].next_change_ps(now_ps));
+    }
+    const int64_t bps = rate_bps(link, now_ps, under_all), rest_ps = (left - 1) / bps + 1;
+    if (rest_ps <= change_ps - now_ps) return now_ps + rest_ps;
+    left -= bps * (change_ps - now_ps);
+    now_ps = change_ps;
+  }
+}
+
+bool Faults::allows_sending(uint32_t link, int64_t ip_bytes, int64_t start_ps, int64_t end_ps) const {
+  const auto any_slowing = [&](const auto& test) {
+    return std::ranges::any_of(
+        by_link_[link], [&](uint32_t place) { return faults_[place].rate_bps != 0 && test(faults_[place]); });
+  };
+  const auto may_change = [&](const Fault& fault) {
+    return fault.next_change_ps(start_ps) < end_ps || (fault.has_drawn_times && fault.may_cover(start_ps));
+  };
+  if (record_.rules.changes_rates_within_packets() && any_slowing(may_change)) {
+    return ip_bytes <= UINT16_MAX && end_ps >= done_ps(link, ip_bytes, start_ps, false) &&
+           end_ps <= done_ps(link, ip_bytes, start_ps, true);
+  }
+  const int64_t most_bps = rate_bps(link, start_ps, false);
+  const auto fits = [&](int64_t bps) { return end_ps - start_ps == serialization_ps(ip_bytes, bps); };
+  return fits(most_bps) || any_slowing([&](const Fault& fault) {
+           return fault.rate_bps < most_bps && fault.may_cover(start_ps) && fits(fault.rate_bps);
+         });
 }
 
 bool Faults::allows_drop(uint32_t node, std::string_view reason, int64_t time_ps) const {

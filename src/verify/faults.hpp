@@ -16,20 +16,8 @@ class Faults {
   // Throws BadRecord, also if links.csv.zst marks other links than these can strike.
   explicit Faults(const Record& record);
 
-  // For a packet that begins then.
-  bool allows_rate(uint32_t link, int64_t start_ps, const auto& fits_rate) const {
-    int64_t rate_max_bps = record_.links[link].rate_bps;
-    for (const uint32_t place : by_link_[link]) {
-      const Fault& fault = faults_[place];
-      if (fault.rate_bps != 0 && fault.is_certain && fault.may_cover(start_ps))
-        rate_max_bps = std::min(rate_max_bps, fault.rate_bps);
-    }
-    return fits_rate(rate_max_bps) || std::ranges::any_of(by_link_[link], [&](uint32_t place) {
-             const Fault& fault = faults_[place];
-             return fault.rate_bps != 0 && fault.rate_bps < rate_max_bps && fault.may_cover(start_ps) &&
-                    fits_rate(fault.rate_bps);
-           });
-  }
+  // For a packet whose first and last bits leave then.
+  bool allows_sending(uint32_t link, int64_t ip_bytes, int64_t start_ps, int64_t end_ps) const;
 
   // `reason` is link_down, switch_down or link_loss.
   bool allows_drop(uint32_t node, std::string_view reason, int64_t time_ps) const;
@@ -41,14 +29,21 @@ class Faults {
              (every_ps == 0 || (time_ps - from_ps) % every_ps < for_ps);
     }
 
+    int64_t next_change_ps(int64_t time_ps) const;  // of may_cover()
+
     std::string_view reason;  // of its drops
     int64_t rate_bps = 0;
     int64_t from_ps = 0, until_ps = 0;
     int64_t every_ps = 0, for_ps = 0;  // if its episodes are periodic
     bool is_certain = true;            // nothing of it is drawn
+    bool has_drawn_times = false;
   };
 
   static Fault read(const YAML::Node& entry);
+
+  // Under the faults that are certain, or under all that may strike.
+  int64_t rate_bps(uint32_t link, int64_t time_ps, bool under_all) const;
+  int64_t done_ps(uint32_t link, int64_t ip_bytes, int64_t start_ps, bool under_all) const;
 
   const Record& record_;
   std::vector<Fault> faults_;

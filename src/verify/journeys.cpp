@@ -199,12 +199,10 @@ class Journeys {
     }
     packets_ += is_new ? 1 : 0;
     const int64_t done_ps = event.done_ps, needed_ps = event.needed_ps;
-    const auto fits = [&](int64_t rate_bps) {
-      return done_ps - now_ps_ == serialization_ps(event.bytes, rate_bps);
-    };
-    trace_.expect(
-        event, link.has_faults ? faults_.allows_rate(link_id, now_ps_, fits) : done_ps - now_ps_ == needed_ps,
-        "sending takes {} ps, not {} ps", needed_ps, done_ps - now_ps_);
+    trace_.expect(event,
+                  link.has_faults ? faults_.allows_sending(link_id, event.bytes, now_ps_, done_ps)
+                                  : done_ps - now_ps_ == needed_ps,
+                  "sending takes {} ps, not {} ps", needed_ps, done_ps - now_ps_);
     LinkHistory& history = links_[link_id];
     trace_.expect(event, now_ps_ >= history.busy_until_ps, "the link is still sending another packet");
     history.busy_until_ps = done_ps;

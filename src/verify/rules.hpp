@@ -62,6 +62,7 @@ struct Rules {
     return true;
   }                                                                              // a `rate` fault
   virtual bool is_certain(const YAML::Node& /*slowing*/) const { return true; }  // to strike all its links
+  virtual bool changes_rates_within_packets() const { return true; }
   virtual bool follows(int64_t last_seq, int64_t seq) const { return last_seq < seq; }  // of a host's packets
   virtual bool is_in_loads(int64_t protocol) const { return protocol != 1 && protocol != 58; }  // ICMP is not
 

@@ -41,15 +41,31 @@ std::optional<DropReason> NaiveNetwork::loss(const NaivePacket& packet, VirtualT
   return std::nullopt;
 }
 
-Rate NaiveNetwork::rate_now(LinkId link) const {
+Rate NaiveNetwork::rate_at(LinkId link, VirtualTime time) const {
   Rate rate = topology_.link(link).rate;
   for (const Fault& fault : experiment_.faults) {
-    if (fault.kind == Fault::Kind::kSlow && fault.from <= now_ && now_ < fault.until &&
+    if (fault.kind == Fault::Kind::kSlow && fault.from <= time && time < fault.until &&
         std::ranges::count(fault.links, link) != 0) {
       rate = std::min(rate, fault.rate);
     }
   }
   return rate;
+}
+
+VirtualTime NaiveNetwork::last_bit(LinkId link, uint32_t ip_bytes) const {
+  __int128_t picobits = __int128_t{wire_bytes(ip_bytes)} * 8'000'000'000'000;
+  for (VirtualTime time = now_;;) {
+    VirtualTime change = kNever;
+    for (const Fault& fault : experiment_.faults) {
+      for (const VirtualTime edge : {fault.from, fault.until}) {
+        if (edge > time) change = std::min(change, edge);
+      }
+    }
+    const __int128_t rate = rate_at(link, time).bits_per_second, room = rate * to_ps(change - time);
+    if (picobits <= room) return time + Duration{static_cast<int64_t>((picobits + rate - 1) / rate)};
+    picobits -= room;
+    time = change;
+  }
 }
 
 bool NaiveNetwork::is_avoided(LinkId link) const {
@@ -360,7 +376,7 @@ void NaiveNetwork::stamp(NaivePacket& packet, LinkId link) {
   bytes[35] = static_cast<char>(path);
   for (const uint64_t field :
        {static_cast<uint64_t>(to_ns(now_)), uint64_t{sent_before}, visible_queue(packet, link, 255),
-        rate_now(link).bits_per_second / 1'000'000}) {
+        rate_at(link, now_).bits_per_second / 1'000'000}) {
     for (int shift = 24; shift >= 0; shift -= 8) bytes[at++] = static_cast<char>(field >> shift);
   }
 }

@@ -61,7 +61,8 @@ class NaiveNetwork {
   const TierSettings& tier_of(NodeId node) const { return experiment_.switches.of(topology_, node); }
 
   std::optional<DropReason> loss(const NaivePacket& packet, VirtualTime arrival) const;
-  Rate rate_now(LinkId link) const;
+  Rate rate_at(LinkId link, VirtualTime time) const;
+  VirtualTime last_bit(LinkId link, uint32_t ip_bytes) const;  // of a packet that begins now
   std::optional<LinkId> route(NaivePacket& packet, NodeId node);
   bool admit(const NaivePacket& packet, LinkId link);
   bool find_room(NaivePacket& packet, LinkId link);

@@ -191,7 +191,7 @@ class Simulator : NaiveNetwork {
       port.busy = false;
       return;
     }
-    port.busy_until = now_ + rate_now(link).serialization(packet.bytes.size());
+    port.busy_until = last_bit(link, packet.bytes.size());
     note(link);
     put_on_wire(packet, link, port.busy_until);
     schedule(port.busy_until, kPortFree, link, [this, link] { serve(link); });
