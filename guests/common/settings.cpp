@@ -124,6 +124,7 @@ Settings::Settings(int argc, char** argv, std::initializer_list<Option> own_opti
       mtu(hint("SLOWLIGHT_MTU", 1500, 256)),
       ns_per_byte(8e9 / static_cast<double>(hint("SLOWLIGHT_RATE_BPS", 10'000'000'000, 1))),
       network_round_trip(static_cast<Nanos>(hint("SLOWLIGHT_RTT_NS", 100'000, 0)) + 1),
+      rdma_round_trip(static_cast<Nanos>(hint("SLOWLIGHT_RDMA_RTT_NS", network_round_trip - 1, 0)) + 1),
       flows_round_trip(static_cast<Nanos>(hint("SLOWLIGHT_FLOWS_RTT_NS", 0, 0))),
       fastest_bps(static_cast<double>(hint("SLOWLIGHT_FASTEST_BPS", 0, 0))),
       slowest_bps(static_cast<double>(hint("SLOWLIGHT_SLOWEST_BPS", 0, 0))),

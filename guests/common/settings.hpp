@@ -102,6 +102,7 @@ struct Settings {
   uint32_t mtu;
   double ns_per_byte;        // on this host's link
   Nanos network_round_trip;  // the longest between any two hosts
+  Nanos rdma_round_trip;     // the same, without the delays that only sockets have
   Nanos flows_round_trip;    // the longest of any flow of the run, or 0 if that is not known
   double fastest_bps;        // of any host's link, or 0 likewise
   double slowest_bps;        // the same

@@ -29,7 +29,7 @@ std::span<char> map_zeros(size_t bytes) {
 uint32_t window_for(const Settings& settings, uint32_t message_bytes) {
   constexpr double kHalfBytesMin = 2 << 20, kBytesPerNs = 200;
   const double half =
-      std::max(kHalfBytesMin, static_cast<double>(settings.network_round_trip) * kBytesPerNs) / message_bytes;
+      std::max(kHalfBytesMin, static_cast<double>(settings.rdma_round_trip) * kBytesPerNs) / message_bytes;
   return 2 * static_cast<uint32_t>(std::clamp(half, 1.0, kWindowMax / 2.0));
 }
 

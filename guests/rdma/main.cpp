@@ -331,7 +331,7 @@ int main(int argc, char** argv) {
   if (is_default) {  // it outlasts the queue of an incast, in which each sender has a round trip
     constexpr uint64_t kRoundTrips = 150;
     options.timeout =
-        std::clamp<uint32_t>(std::bit_width(kRoundTrips * settings.network_round_trip / 4096), 10, 31);
+        std::clamp<uint32_t>(std::bit_width(kRoundTrips * settings.rdma_round_trip / 4096), 10, 31);
   }
   // Where nothing is lost, only a paused queue can outlast a timeout, and repeats would lengthen it.
   if (is_default && (settings.lossless >> options.priority & 1) != 0)

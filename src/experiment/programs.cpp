@@ -220,6 +220,11 @@ std::map<std::string, std::string> base_environment(const Experiment& experiment
           std::to_string(experiment.topology.nic_rate(nic_of(host, index)).bits_per_second);
     }
     env["SLOWLIGHT_RTT_NS"] = std::to_string(to_ns(experiment.base_round_trip));
+    if (const auto& rdma = experiment.host.rdma) {
+      const contract::NetSettings& net = experiment.host.net;  // whose delays include the bus's
+      const Duration of_sockets = 2 * (net.tx_delay + net.rx_delay) - 4 * rdma->pcie_delay;
+      env["SLOWLIGHT_RDMA_RTT_NS"] = std::to_string(to_ns(experiment.base_round_trip - of_sockets));
+    }
   }
   return env;
 }
