@@ -23,8 +23,7 @@ static inline int is_among(uint32_t port, const uint32_t* ports, uint32_t count)
   return count > 0;
 }
 
-// RoCE's acknowledgements and congestion notices, by the first byte of their base header. Needs
-// `.reads_head`.
+// RoCE's acknowledgements and congestion notices, by the first byte of their base header.
 static inline int is_roce_reply(const struct switch_packet* p) {
   const uint8_t opcode = p->head[p->payload_at];
   return p->destination_port == 4791 && p->payload_bytes != 0 && (opcode == 0x11 || opcode == 0x81);

@@ -50,6 +50,33 @@ ToolWords clang_with(const ToolWords& some, const ToolWords& more) {
   return words;
 }
 
+ToolWords wasm_command(const ToolWords& sources, const ToolWords& more, const Path& output) {
+  ToolWords words =
+      clang_with(sources, {"--target=wasm32-wasi",
+                           "-O2",
+                           "-mbulk-memory",
+                           "-Wall",
+                           "-Wshorten-64-to-32",
+                           "-Werror=implicit-function-declaration",
+                           "-Werror=uninitialized",
+                           "-Werror=return-type",
+                           "-Werror=incompatible-function-pointer-types",
+                           "-fsanitize=integer-divide-by-zero,array-bounds,shift-exponent",
+                           "-fsanitize=float-cast-overflow",
+                           "-fsanitize-minimal-runtime",
+                           "-fno-sanitize-recover=all",
+                           "-nostartfiles",
+                           own_library(),
+                           "-Wl,--no-entry,--import-undefined,--strip-all,--stack-first",
+                           "-Wl,--export=__heap_base,--export=nic_call_hook,--export=__assert_fail",
+                           fmt::format("-Wl,-z,stack-size={},--max-memory={}", int{SANDBOX_STACK_BYTES},
+                                       int{SANDBOX_IMAGE_BYTES_MAX}),
+                           "-o",
+                           output});
+  words.insert(words.end(), more.begin(), more.end());
+  return words;
+}
+
 void run_build_step(const ToolWords& words, const Path& source, const CodeKind& kind) {
   const ToolResult result = run_tool(words);
   if (!result.succeeded)
@@ -123,28 +150,16 @@ rdma::OwnCode build_own_code(const Path& source, const CodeKind& kind, const std
   const Path built = folder / (prefix_of_builds() + content_name(inputs));
   if (exists(built)) return decode<rdma::OwnCode>(read_file(built));
 
-  run_build_step(clang_with(own, {"--target=wasm32-wasi",
-                                  "-O2",
-                                  "-mbulk-memory",
-                                  "-Wall",
-                                  "-Wshorten-64-to-32",
-                                  "-Werror=implicit-function-declaration",
-                                  "-Werror=uninitialized",
-                                  "-Werror=return-type",
-                                  "-Werror=incompatible-function-pointer-types",
-                                  "-fsanitize=integer-divide-by-zero,array-bounds,shift-exponent",
-                                  "-fsanitize=float-cast-overflow",
-                                  "-fsanitize-minimal-runtime",
-                                  "-fno-sanitize-recover=all",
-                                  "-nostartfiles",
-                                  own_library(),
-                                  "-Wl,--no-entry,--import-undefined,--strip-all,--stack-first",
-                                  "-Wl,--export=__heap_base,--export=nic_call_hook,--export=__assert_fail",
-                                  fmt::format("-Wl,-z,stack-size={},--max-memory={}",
-                                              int{SANDBOX_STACK_BYTES}, int{SANDBOX_IMAGE_BYTES_MAX}),
-                                  "-o",
-                                  folder / "box.wasm"}),
-                 source, kind);
+  const auto wasm_with = [&](const ToolWords& more) {
+    run_build_step(wasm_command(own, more, folder / "box.wasm"), source, kind);
+    return read_file(folder / "box.wasm");
+  };
+  // Showing packets' bytes is dear. Code depends on them exactly if it differs when they lie elsewhere.
+  const Bytes as_written = wasm_with({});
+  if (kind.may_read_heads && wasm_with({"-w", "-DSWITCH_HEAD_IS_MOVED"}) != as_written) {
+    own.emplace_back("-DSWITCH_USES_HEAD");
+    wasm_with({"-w"});
+  }
   run_build_step({"wasm2c", "-n", "box", folder / "box.wasm", "-o", folder / "box.c"}, source, kind);
   const Bytes plain = read_file(folder / "box.c");
   if (plain.find("Z_wasi_snapshot") != Bytes::npos || plain.find("wasm_rt_grow_memory") != Bytes::npos) {

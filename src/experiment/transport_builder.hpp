@@ -19,12 +19,17 @@ struct CodeKind {
   const char *noun, *device, *log;  // for messages
   const char *header, *entry;       // compiled before and behind the source
   const char* imports;              // a pattern for how the names begin that it may call
+  bool may_read_heads = false;
 };
 inline constexpr CodeKind kTransportCode{"transport",       "NIC", "nic_log", "slowlight_nic.h",
                                          "sandbox_entry.h", "nic_"};
-inline constexpr CodeKind kSwitchCode{"switch",         "switch",
-                                      "switch_log",     "slowlight_switch.h",
-                                      "switch_entry.h", "(?:nic_(?:quantity|log|fail|stop)|switch_ask)'"};
+inline constexpr CodeKind kSwitchCode{"switch",
+                                      "switch",
+                                      "switch_log",
+                                      "slowlight_switch.h",
+                                      "switch_entry.h",
+                                      "(?:nic_(?:quantity|log|fail|stop)|switch_ask)'",
+                                      true};
 
 // Or takes it from the cache. `texts` stand in for the files of those names. Throws InputError with what the
 // compiler said.

@@ -112,7 +112,7 @@ void show_packet(Network& network, const Packet& packet, const switch_traits& tr
                 (codepoint == contract::kEcnCongested) * SWITCH_MARKED |
                 packet.has(Packet::kTrimmable) * SWITCH_MAY_TRIM |
                 packet.has(Packet::kTrimmed) * SWITCH_TRIMMED | is_message * SWITCH_MESSAGE;
-  if ((traits.tags || is_message) && packet.has(Packet::kTagged)) {
+  if (packet.has(Packet::kTagged)) {
     std::memcpy(shown.tag, network.extensions.of(packet).tag(), kTagBytes);
   } else {
     std::ranges::fill(shown.tag, 0);

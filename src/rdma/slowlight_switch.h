@@ -51,14 +51,19 @@ struct switch_packet {
   uint8_t source_nic, destination_nic;
   uint16_t ttl;
 
-  // With `.tags`, and in a message. It is all zeros as a packet leaves its host, and takes no time on a link.
+  // It is all zeros as a packet leaves its host, and takes no time on a link.
   uint64_t tag[SWITCH_TAG_WORDS];
 
-  // With `.reads_head`, and in a message. The payload follows the UDP or TCP header, or else the IP header.
-  // A fragment has none.
+  // Code that reads any of the rest is given `.reads_head`. To find that out, it is also built with them
+  // moved. The payload follows the UDP or TCP header, or else the IP header. A fragment has none.
+#ifdef SWITCH_HEAD_IS_MOVED
+  uint8_t head[SWITCH_HEAD_BYTES];
+#endif
   uint16_t protocol, source_port, destination_port;
   uint8_t payload_at, payload_bytes;  // the second up to SWITCH_PAYLOAD_BYTES
-  uint8_t head[SWITCH_HEAD_BYTES];    // from the IP header to the end of those
+#ifndef SWITCH_HEAD_IS_MOVED
+  uint8_t head[SWITCH_HEAD_BYTES];  // from the IP header to the end of those
+#endif
 };
 
 // A packet is in a queue after `admit` and before `depart`, but during neither.
@@ -104,7 +109,7 @@ struct switch_hooks {
   uint32_t queues;            // on each port; 1 by default
   uint32_t marks;             // transports are then told that this switch marks, as if it had switch.ecn
   uint32_t manages_buffer;    // a lossy packet that passes needs only free room, whatever shared_buffer.alpha
-  uint32_t tags;              // it reads or sets packets' tags
+  uint32_t tags;              // it sets packets' tags
   uint32_t reads_head;        // it reads or writes packets' bytes
   uint32_t sends;             // it sends messages
   uint32_t any_port;          // `route` and messages may take any port that leads to a switch

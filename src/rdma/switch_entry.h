@@ -16,7 +16,11 @@ static void switch_describe(const struct switch_hooks* h, struct switch_traits* 
   traits->marks = !!h->marks;
   traits->manages_buffer = !!h->manages_buffer;
   traits->tags = !!h->tags;
+#ifdef SWITCH_USES_HEAD
+  traits->reads_head = 1;
+#else
   traits->reads_head = !!h->reads_head;
+#endif
   traits->sends = !!h->sends;
   traits->any_port = !!h->any_port;
 }

@@ -95,6 +95,23 @@ def test_a_ports_rate_follows_the_faults(lab):
     assert [float(row["value"]) for row in output.table("switch-series.csv")][:6] == [10, 10, 2, 2, 10, 10]
 
 
+@pytest.mark.parametrize("field, value", [("destination_port", 9), ("protocol", 17), ("head[9]", 17),
+                                          ("payload_bytes", 64)])
+def test_code_sees_the_bytes_that_it_reads_without_declaring_them(lab, field, value):
+    output = run(lab, ADMIT + f""" {{ return switch_log("seen", p->{field}), SWITCH_PASS; }}
+      const struct switch_hooks hooks = {{.admit = admit}};""", sender(1, 1, 3, 0))
+    assert [row["value"] for row in output.table("switch-series.csv")] == [str(value)] * 3
+
+
+def test_a_switch_sees_the_tags_that_another_has_set(lab):
+    (lab.inputs / "above.c").write_text(ADMIT + """ { return switch_log("tag", p->tag[1]), SWITCH_PASS; }
+      const struct switch_hooks hooks = {.admit = admit};""")
+    output = run(lab, ADMIT + """ { return switch_set_tag(1, 7), SWITCH_PASS; }
+      const struct switch_hooks hooks = {.tags = 1, .admit = admit};""", sender(1, 1, 3, 0),
+                 topology=fat_tree(1, 2, 1), switch={"aggregation": {"own": {"code": "above.c"}}})
+    assert [row["value"] for row in output.table("switch-series.csv")] == ["7"] * 3
+
+
 def test_messages_are_traced_and_logged_for_their_true_receivers(lab):
     output = run(lab, """
       static void start(const struct switch_device* s) { if (s->rack == 0) switch_set_timer(0, 1e9); }
