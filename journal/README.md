@@ -110,6 +110,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [A host's NICs run apart, and usual packets have no body](nics-run-apart.md)
 - [The NIC stands in for an idle law](idle-laws.md)
 - [RDMA on one core: pollers, short flows and the floors](rdma-on-one-core.md)
+- [RDMA loads that nobody had tuned](untuned-rdma-loads.md)
 - [Beside HPCC's ns-3 and Unison](beside-ns-3.md)
 - [The extended verbs](extended-verbs.md)
 - [DPDK drives an emulated PCI card](dpdk.md)
