@@ -13,7 +13,7 @@ using Runner = RoundModel::Runner;
 // A machine's time varies by about this share from window to window, and until the next shift.
 constexpr double kWander = 0.1;
 // A core is taken for about so long at a time. A machine needs its own in the exchange too, up to this long.
-constexpr double kTheftSeconds = 0.01, kExposedSeconds = 0.01;
+constexpr double kTheftSeconds = 0.006, kExposedSeconds = 0.01;
 // Finer steps than so many for each member gain nothing. Among many they are coarser, so that the search
 // takes no longer than for so many units in all.
 constexpr double kUnitsPerMemberMax = 32, kUnitsMax = 512;
