@@ -173,6 +173,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [A second copy of a lone worker's checkpoint](second-copies.md)
 - [Going on while machines keep failing](short-recoveries.md)
 - [What a recovery costs](cost-of-a-recovery.md)
+- [Losing a worker that sits out](losing-idle-workers.md)
 - [Waves of failures, and silence](waves-and-silence.md)
 - [What grows with a long run](long-runs.md)
 - [The standby](the-standby.md)

@@ -43,7 +43,7 @@ void PartitionRun::meet(const placement::Placement& next) {
   const std::vector<PartitionId> team = next.team();
   std::vector<PartitionId> both;
   std::ranges::set_union(team, plan_.team, back_inserter(both));
-  carrier_.depend_on(std::move(both));
+  carrier_.depend_on(both);
   for (const PartitionId listener : listeners(next)) carrier_.seek(listener);
   if (!plan_.sits_out() || team.size() > window::kFullMeshUpTo) return;
   for (const PartitionId peer : team) {

@@ -55,7 +55,7 @@ class Carrier {
 
   // From now on only the loss of these peers, which ascend, is an error. That of another becomes one once it
   // is named here. At first all count.
-  virtual void depend_on(std::vector<PartitionId> /*peers*/) {}
+  virtual void depend_on(std::span<const PartitionId> /*peers*/) {}
 
   // Never waits. The frame has some content.
   virtual void send(PartitionId to, Frame frame) = 0;

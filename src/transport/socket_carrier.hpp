@@ -21,7 +21,9 @@ class SocketCarrier final : public Carrier {
   void connect(std::span<const PartitionId> peers) override;
   bool has_found(PartitionId peer) override { return peers_[peer].is_found; }
   void seek(PartitionId peer) override;
-  void depend_on(std::vector<PartitionId> peers) override { door_.depend_on(std::move(peers)); }
+  void depend_on(std::span<const PartitionId> peers) override {
+    door_.depend_on({peers.begin(), peers.end()});
+  }
   void send(PartitionId to, Frame frame) override;
   void miss(PartitionId peer, PartitionId third) override { paths_.miss(peer, third); }
   Bytes spare(PartitionId to, size_t bytes) override;

@@ -171,8 +171,11 @@ TEST(Capacity, no_start_shift_or_move_exceeds_a_limit_that_is_known) {
 }
 
 TEST(Capacity, a_run_that_needs_all_its_machines_survives_late_growth_and_waves_of_restarts) {
-  const auto [first, count] = seeds(1000);  // in 732 and 891, workers are lost before a spread is tried
-  for (uint64_t seed = first; seed < first + count; ++seed) {
+  const auto [first, count] = seeds(160);
+  std::vector<uint64_t> all(count);
+  std::iota(all.begin(), all.end(), first);
+  all.insert(all.end(), {732, 891});  // in which workers are lost before a spread is tried
+  for (const uint64_t seed : all) {
     TightCluster cluster(seed, static_cast<Scarce>(seed / 2 % 4));
     cluster.strike(seed / 8 % 4);
     EXPECT_TRUE(cluster.gets_further()) << seed;

@@ -65,6 +65,16 @@ def test_a_shift_calls_no_roll_and_leaves_no_process_behind(lab):
     assert sum(log.count("running partition") for log in logs) == 3
 
 
+def test_a_replay_shifts_too(lab):
+    settings = loaded(stop="3ms", dilation=1000)
+    expected = results(lab.run({**settings, "dilation": "auto"}))
+    output = lab.start(settings, "--local", 3, "--threads", 1, "--epoch", "50ms", "--checkpoint-every", "1h",
+                       env=shifting(1))
+    kill(*await_progress(output, MS))
+    assert_whole(output, expected)
+    assert "elements move" in events(output).partition("restoring")[2].partition("new progress")[0]
+
+
 def test_a_guest_may_get_the_process_id_of_one_that_has_left(lab):
     if subprocess.run([*FEW_IDS, "true"], capture_output=True).returncode != 0:
         pytest.skip("this kernel gives a process no ids of its own")
@@ -125,13 +135,9 @@ def start_endless_epoch(lab, *options):
     return output
 
 
-def rows_of(output, table):
-    """Without one that is half written."""
-    return list(csv.DictReader((output.path / table).read_text().split("\n")[:-1]))
-
-
 def team(output):
-    rows = rows_of(output, "partitions.csv")
+    rows = [row for row in csv.DictReader((output.path / "partitions.csv").read_text().splitlines())
+            if row["copied_s"]]
     whole = [row for row in rows if int(row["epoch"]) == max(int(rows[-1]["epoch"]) - 1, 0)]
     return {int(row["partition"]) for row in whole if row["windows"] != "0"}
 
@@ -169,23 +175,6 @@ def test_a_robbed_machine_sits_out_and_is_taken_back_with_no_restore(lab):
         while_alive(output, lambda: first in team(output))
     stop_and_verify(output)
     assert "2 of the 3 workers start" in events(output) and "restoring" not in events(output)
-
-
-def test_a_replay_moves_work_off_a_robbed_machine_too(lab):
-    machines, settings = with_a_bench(lab, 4)
-    output = machines.start(settings, 4, "--checkpoint-every", "1h")
-    pids = await_progress(output, 1)
-    while_alive(output, lambda: sum(float(row["wall_s"]) for row in rows_of(output, "epochs.csv")) > 5)
-    kill(pids[max(while_alive(output, lambda: team(output)))])
-    while_alive(output, lambda: "restoring" in events(output))
-    at_work = while_alive(output, lambda: [each["pid"] for each in status(output)["partitions"]
-                                           if each["clock_ns"] and each["next_ns"] < 100_000 * MS])
-    with robbed(at_work[0]):
-        pattern = "(?s)restoring.*?(elements move|new progress)"
-        news = while_alive(output, lambda: re.search(pattern, events(output)))
-    assert news[1] == "elements move"
-    await_progress(output, 1, recoveries=1)
-    stop_and_verify(output)
 
 
 def test_a_keeper_that_sits_out_and_has_a_slow_disk_is_left_out(lab):
