@@ -22,8 +22,8 @@ def test_an_incast_of_5000_flows_finishes(lab, guest, law, switch):
     assert sum(int(row["bytes"]) for row in output.table("ports.csv")) < 1.25 * FLOWS * 20_000
 
 
-@pytest.mark.parametrize("senders, weights, finished", [(31, {}, range(FLOWS, FLOWS + 1)), (50, {}, range(50)),
-                                                        (50, {"weights": [1] * 8}, range(4900, FLOWS + 1))])
+@pytest.mark.parametrize("senders, weights, finished", [
+    (31, {}, [FLOWS]), (50, {}, range(50)), (50, {"weights": [1] * 8}, range(4900, FLOWS + 1))])
 def test_nscc_collapses_only_where_headers_take_the_link_as_in_uet_htsim(lab, senders, weights, finished):
     """41 senders' trimmed headers fill it. See journal/bugs/nscc-collapses-in-a-wide-trimmed-incast.md."""
     switch = {"ecn": {"at": "dequeue", "min": "66kB", "max": "264kB"}, "trim": {}, **weights}
