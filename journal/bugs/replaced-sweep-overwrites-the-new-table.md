@@ -6,4 +6,3 @@
 - **Fix:** `SweepFolder` writes and removes through the folder that it has locked, and fails once that is not in place. No run begins then.
 - **Test:** `test_one_whose_folder_was_replaced_writes_nothing_there`.
 - **Cost:** none.
-- **What remains:** a run checks its folder before each epoch, and then writes that epoch's rows by path. If it is stopped in between, they land at the old path. The test met that once in about 25 runs.

@@ -11,8 +11,10 @@ constexpr size_t kBytesMax = 1900;
 
 }  // namespace
 
+bool ShortPath::is_short(std::string_view path) { return path.size() <= kBytesMax; }
+
 ShortPath::ShortPath(std::string path, bool makes_folders) : path_(std::move(path)) {
-  while (path_.size() > kBytesMax) {
+  while (!is_short(path_)) {
     const size_t cut = path_.rfind('/', kBytesMax - 1);
     if (cut == std::string::npos || cut < kBytesMax / 2) return;  // no file has such a name
     const std::string head = path_.substr(0, cut);

@@ -11,6 +11,9 @@ class ShortPath {
   // If a folder on the way is missing, and is not to be made, so is what this names.
   explicit ShortPath(std::string path, bool makes_folders = false);
 
+  // Whether it stays as it is.
+  static bool is_short(std::string_view path);
+
   const char* c_str() const { return path_.c_str(); }
   Path path() const { return path_; }
 

@@ -12,7 +12,6 @@
 #include "base/file_checksum.hpp"
 #include "base/percent_escape.hpp"
 #include "base/room_wait.hpp"
-#include "base/short_path.hpp"
 #include "base/side_by_side.hpp"
 #include "base/system.hpp"
 #include "base/take_tree.hpp"
@@ -41,7 +40,7 @@ bool honours_syncfs(const Fd& folder) {
   constexpr std::array<int64_t, 5> kTypes = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
                                              TMPFS_MAGIC, NFS_SUPER_MAGIC};
   struct statfs system {};
-  return folder && fstatfs(folder.get(), &system) == 0 && std::ranges::count(kTypes, system.f_type) > 0;
+  return fstatfs(folder.get(), &system) == 0 && std::ranges::count(kTypes, system.f_type) > 0;
 }
 
 // Of the whole machine.
@@ -70,29 +69,64 @@ int64_t with_room(const std::string& path, const std::function<int64_t()>& call)
   return result;
 }
 
-void make_parents(const Path& path) { RoomWait::make_folders(path.parent_path()); }
+Fd open_folder(const Path& folder) {
+  RoomWait::make_folders(folder);
+  return open_file(folder, O_RDONLY | O_DIRECTORY);
+}
 
 }  // namespace
 
-mode_t mode_of_entry(const std::string& path) {
-  struct stat status {};
-  const int result = lstat(ShortPath(path).c_str(), &status);
-  if (result < 0 && errno != ENOENT && errno != ENOTDIR) or_throw(result, "read " + path);
-  return result < 0 ? 0 : status.st_mode;
+DerivedFiles::DerivedFiles(Path folder) : folder_(std::move(folder)), root_(open_folder(folder_)) {}
+
+Path DerivedFiles::held(const std::string& name) const {
+  return fmt::format("/proc/self/fd/{}/{}", root_.get(), name);
 }
 
-DerivedFiles::DerivedFiles(Path folder)
-    : folder_(std::move(folder)), file_system_(open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
+// The way through /proc is slower, so it is only for names that must be cut short.
+ShortPath DerivedFiles::below_root(const std::string& name) const {
+  return ShortPath(ShortPath::is_short(name) ? name : held(name).native());
+}
+
+Path DerivedFiles::path_in_place(const std::string& name) const {
+  struct stat own {};
+  struct stat named {};
+  if (fstat(root_.get(), &own) < 0 || stat(folder_.c_str(), &named) < 0 || own.st_dev != named.st_dev ||
+      own.st_ino != named.st_ino)
+    throw Error("{} was removed or replaced during the run", folder_.string());
+  return folder_ / name;
+}
+
+mode_t DerivedFiles::mode_of(const std::string& name) const {
+  struct stat status {};
+  if (fstatat(root_.get(), below_root(name).c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0)
+    return status.st_mode;
+  if (const int error = errno; error != ENOENT && error != ENOTDIR)
+    throw Error("cannot read {}: {}", (folder_ / name).string(), std::generic_category().message(error));
+  return 0;
+}
+
+void DerivedFiles::make_parents(const std::string& name) const {
+  const Path parent = Path(name).parent_path();
+  RoomWait::change(folder_ / parent, [&](std::error_code& error) {
+    fs::create_directories(ShortPath(held(parent), true).path(), error);
+  });
+}
+
+void DerivedFiles::prepare_folder(const std::string& name) const {
+  mkdirat(root_.get(), below_root(name).c_str(), 0777);
+}
 
 DerivedFiles::Stamp::Stamp(const struct stat& status)
     : bytes(status.st_size), modified_ns(status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec) {}
 
 void DerivedFiles::change(const std::string& name, const auto& action) {
   const std::string path = folder_.native() + '/' + name;  // a Path would be cut into its parts
-  const auto create = [&] { return open(ShortPath(path).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666); };
+  const auto create = [&] {
+    return openat(root_.get(), below_root(name).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666);
+  };
   Fd file(create());
   if (!file) {
-    make_parents(path);
+    make_parents(name);
     file = Fd(static_cast<int>(with_room(path, create)));
   }
   struct stat status {};
@@ -161,22 +195,22 @@ void DerivedFiles::set_mode(const std::string& name, mode_t mode) {
   const mode_t kept = (mode & 0755) | (S_ISDIR(mode) ? S_IRWXU : S_IRUSR | S_IWUSR);
   const Path path = folder_ / name;
   struct stat status {};
-  expect_success(stat(ShortPath(path).c_str(), &status), path);
+  expect_success(fstatat(root_.get(), below_root(name).c_str(), &status, 0), path);
   // Some file systems have no modes.
-  if (chmod(ShortPath(path).c_str(), kept | (status.st_mode & S_ISGID)) < 0 && errno != EPERM &&
-      errno != ENOTSUP)
+  if (fchmodat(root_.get(), below_root(name).c_str(), kept | (status.st_mode & S_ISGID), 0) < 0 &&
+      errno != EPERM && errno != ENOTSUP)
     expect_success(-1, path);
 }
 
 void DerivedFiles::make_folder(const std::string& name) {
-  make_parents(folder_ / name / "");
+  make_parents(name + '/');
   const std::lock_guard lock(mutex_);
   unlisted_[name] = true;
 }
 
 void DerivedFiles::make_link(const std::string& name, const std::string& target) {
-  make_parents(folder_ / name);
-  with_room(folder_ / name, [&] { return symlink(target.c_str(), ShortPath(folder_ / name).c_str()); });
+  make_parents(name);
+  with_room(folder_ / name, [&] { return symlinkat(target.c_str(), root_.get(), below_root(name).c_str()); });
   const std::lock_guard lock(mutex_);
   unlisted_[name] = false;
 }
@@ -188,10 +222,10 @@ void DerivedFiles::remove(const std::string& name) {
     take_tree(unlisted_, name);
   }
   if (struct stat status{};
-      lstat(ShortPath(folder_.native() + '/' + name).c_str(), &status) < 0 && errno == ENOENT)
+      fstatat(root_.get(), below_root(name).c_str(), &status, AT_SYMLINK_NOFOLLOW) < 0 && errno == ENOENT)
     return;
   std::error_code error;
-  fs::remove_all(ShortPath(folder_ / name).path(), error);
+  fs::remove_all(ShortPath(held(name)).path(), error);
   expect_success(error, folder_ / name);
 }
 
@@ -204,10 +238,11 @@ void DerivedFiles::rename(const std::string& from, const std::string& to) {
     for (const auto& [name, is_folder] : take_tree(unlisted_, from))
       unlisted_[to + name.substr(from.size())] = is_folder;
   }
-  if (mode_of_entry(folder_ / from) == 0) return;
-  make_parents(folder_ / to);
-  with_room(folder_ / to,
-            [&] { return ::rename(ShortPath(folder_ / from).c_str(), ShortPath(folder_ / to).c_str()); });
+  if (mode_of(from) == 0) return;
+  make_parents(to);
+  with_room(folder_ / to, [&] {
+    return renameat(root_.get(), below_root(from).c_str(), root_.get(), below_root(to).c_str());
+  });
 }
 
 bool DerivedFiles::differs(const std::string& name, const Entry& entry, bool if_in_doubt) const {
@@ -245,7 +280,7 @@ void DerivedFiles::write_list(ByteView first_rows) const {
   for (const auto& [name, entry] : entries_)
     rows +=
         fmt::format("{},{},{:016x}\n", percent_escaped(name), entry.stamp.bytes, checksum_of(name, entry));
-  (has_closed_ ? replace_private_file : replace_file)(folder_ / kFileListName, rows);
+  (has_closed_ ? replace_private_file : replace_file)(path_in_place(kFileListName), rows);
 }
 
 // A failure may be that of another's file, and is told only once. Each file's own sync then has the answer.
@@ -253,10 +288,11 @@ bool DerivedFiles::sync_whole() {
   std::unique_lock lock(mutex_);
   const size_t files = entries_.size();
   lock.unlock();
-  if (files <= kFewFiles || !honours_syncfs(file_system_) || dirty_kib() > files * kDirtyKibPerFile)
+  if (files <= kFewFiles || has_failed_whole_ || !honours_syncfs(root_) ||
+      dirty_kib() > files * kDirtyKibPerFile)
     return false;
-  if (syncfs(file_system_.get()) < 0) file_system_ = Fd();
-  return static_cast<bool>(file_system_);
+  has_failed_whole_ = syncfs(root_.get()) < 0;
+  return !has_failed_whole_;
 }
 
 // With all the data on its way first, the device gets long queues.

@@ -16,15 +16,14 @@
 #include <string>
 
 #include "base/file.hpp"
+#include "base/short_path.hpp"
 
 namespace slowlight {
-
-// As lstat gives it, or 0 if there is no such entry. Throws Error if it cannot tell.
-mode_t mode_of_entry(const std::string& path);
 
 inline constexpr const char* kFileListName = "files.csv";
 
 // Names are relative to the folder, in normal form. Missing folders are made. Calls throw Error.
+// The folder is held open, so a process that wakes after it was replaced changes nothing in the new one.
 // Threads may change files side by side, each in its own part of the tree.
 class DerivedFiles {
  public:
@@ -32,6 +31,17 @@ class DerivedFiles {
 
   const Path& folder() const { return folder_; }
   size_t size() const { return entries_.size(); }
+
+  // For changes that are made elsewhere. The first leads into this very folder, but means nothing to a user.
+  // The second is the usual path, and is refused if that leads into another.
+  Path held(const std::string& name) const;
+  Path path_in_place(const std::string& name) const;
+
+  // As lstat gives it, or 0 if there is no such entry. Throws Error if it cannot tell.
+  mode_t mode_of(const std::string& name) const;
+
+  // One that a file is about to need, which makes it if this fails.
+  void prepare_folder(const std::string& name) const;
 
   // Replaces any file of that name.
   void create(const std::string& name, ByteView bytes);
@@ -79,6 +89,8 @@ class DerivedFiles {
   };
   using Entries = std::map<std::string, Entry>;
 
+  ShortPath below_root(const std::string& name) const;  // for a call that is given root_
+  void make_parents(const std::string& name) const;
   // Opens the file and holds it to its stamp, lets `action` change it, and stamps it anew.
   void change(const std::string& name, const auto& action);
   void note_damage(const std::string& name);
@@ -87,7 +99,8 @@ class DerivedFiles {
   uint64_t checksum_of(const std::string& name, const Entry& entry) const;
 
   Path folder_;
-  Fd file_system_;  // open from the start, since syncfs() tells of the errors that came after that
+  Fd root_;  // syncfs() tells of the errors that came after it was opened
+  bool has_failed_whole_ = false;
   std::atomic<bool> has_closed_ = false;  // file or folder, of which the list would tell
   std::mutex mutex_;  // guards what follows while files change, but not what an entry holds
   Entries entries_;

@@ -33,11 +33,11 @@ std::string name_of(const FileOp& op) {
 }
 
 // A guest's link may lead anywhere, and no honest operation goes through one.
-void refuse_links(const Path& root, const std::string& name, bool may_be_one) {
-  const std::string path = fmt::format("{}/{}{}", root.native(), name, may_be_one ? "" : "/");
-  for (size_t end = path.find('/', path.size() - name.size());
-       (end = path.find('/', end + 1)) != path.npos;) {
-    const mode_t mode = mode_of_entry(path.substr(0, end));
+void refuse_links(const DerivedFiles& files, const std::string& prefix, const std::string& name,
+                  bool may_be_one) {
+  const std::string path = prefix + name + (may_be_one ? "" : "/");
+  for (size_t end = path.find('/', prefix.size()); (end = path.find('/', end + 1)) != path.npos;) {
+    const mode_t mode = files.mode_of(path.substr(0, end));
     if (mode == 0) return;
     if (S_ISLNK(mode)) throw Error("'{}' leads through a link, and may be outside its host's folder", name);
   }
@@ -80,17 +80,17 @@ size_t write_run(DerivedFiles& files, const std::string& name, std::span<const F
 
 // The hosts' folders are named `prefix` and h<i>.
 void apply_below(DerivedFiles& files, const std::string& prefix, std::span<const FileOp> ops) {
-  const Path root = files.folder() / prefix;
+  const Path root = files.held(prefix);
   while (!ops.empty()) {
     const FileOp& op = ops.front();
     const std::string name = name_of(op);
-    refuse_links(root, name, op.kind == FileOp::Kind::kRemove || op.kind == FileOp::Kind::kRename);
+    refuse_links(files, prefix, name, op.kind == FileOp::Kind::kRemove || op.kind == FileOp::Kind::kRename);
     size_t count = 1;
     if (is_write(op)) {
       count = write_run(files, prefix + name, ops);
     } else if (op.kind == FileOp::Kind::kRename) {
       const std::string to = name_of(op.host, op.data);
-      refuse_links(root, to, true);
+      refuse_links(files, prefix, to, true);
       if (to != name) files.rename(prefix + name, prefix + to);
       remove_empty_parents(root, name);
       remove_empty_parents(root, to);
@@ -235,9 +235,9 @@ void for_each_host_file(const OutputContext& context, std::string_view name,
                         const std::function<void(HostId, const Path& folder, const Bytes& text)>& visit) {
   const size_t hosts = context.topology.hosts();
   const auto read = [&](size_t host) {
+    if (!S_ISREG(context.files.mode_of(fmt::format("hosts/h{}/{}", host, name)))) return;
     const std::string folder = fmt::format("{}/hosts/h{}/", context.files.folder().native(), host);
-    const std::string file = folder + std::string(name);
-    if (S_ISREG(mode_of_entry(file))) visit(HostId(host), folder, read_file(file));
+    visit(HostId(host), folder, read_file(folder + std::string(name)));
   };
   side_by_side(hosts, read, std::min(busy_threads(), hosts / kHostsPerShare));
 }
@@ -256,8 +256,7 @@ void HostFolders::apply(std::span<const HostId> hosts) {
     const FileOp& first = own.front();
     const bool makes_file = first.kind == FileOp::Kind::kCreate || (is_write(first) && !first.data.empty());
     if (begun_.insert(first.host).second && makes_file)
-      mkdir(fmt::format("{}/hosts/h{}", files_.folder().native(), first.host).c_str(),
-            0777);  // or else later
+      files_.prepare_folder(fmt::format("hosts/h{}", first.host));
   }
   side_by_side(
       ops.size(), [&](size_t host) { apply_below(files_, "hosts/", ops[host]); },

@@ -211,7 +211,8 @@ void ResultWriter::publish(const RunState& state) {
   if (false_report)
     summary.update({{"status", name_of(RunState::Status::kAborted)}, {"reason", *false_report}});
   const auto replace = is_finished_ ? replace_file_once_durable : replace_file_durably;
-  replace(files_.folder() / kSummaryName, text_of(summary));
+  const std::string text = text_of(summary);
+  replace(files_.path_in_place(kSummaryName), text);
   if (false_report) throw Error("{}", *false_report);
 }
 

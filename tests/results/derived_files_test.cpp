@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/error.hpp"
 #include "base/scratch_folder.hpp"
 
 namespace slowlight {
@@ -52,6 +53,26 @@ TEST_F(DerivedFilesTest, a_wrong_time_is_no_damage_unless_the_bytes_are_wrong_to
   EXPECT_EQ(files_.find_damaged(true), std::nullopt);
   replace_file(folder_ / "a", "abcx");
   EXPECT_EQ(files_.find_damaged(false), "a");
+}
+
+TEST(DerivedFiles, nothing_changes_in_a_folder_that_has_taken_the_place_of_its_own) {
+  const ScratchFolder scratch;
+  const Path path = scratch / "out";
+  DerivedFiles files(path);
+  files.create("table", "ours");
+  fs::rename(path, scratch / "aside");
+  fs::create_directories(path / "theirs");
+  replace_file(path / "table", "theirs");
+
+  files.append("table", " too");
+  files.create("new/" + std::string(250, 'n'), "row");
+  files.make_link("link", "table");
+  files.remove("theirs");
+  files.rename("table", "renamed");
+  EXPECT_THROW(files.write_list(), Error);
+  EXPECT_EQ(read_file(scratch / "aside/renamed"), "ours too");
+  EXPECT_EQ(read_file(path / "table"), "theirs");
+  EXPECT_EQ(std::distance(fs::recursive_directory_iterator(path), {}), 2);
 }
 
 }  // namespace
