@@ -25,7 +25,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [One model for `plan`, `--workers auto` and the advice](one-model.md)
 - [Running on the calm machines](calm-machines.md)
 - [Where the time goes, on 64 and on 499 machines](where-the-time-goes.md)
-- [The whole run of 65,536 hosts](the-whole-run.md)
+- [The whole run of 65,536 hosts](the-whole-run.md), and [frames that the network holds up](stalled-frames.md)
 - [Warm cores, and a host's quota](warm-cores.md)
 - [Levelling many machines](levelling.md)
 - [Running on past an epoch's end](running-on.md)

@@ -54,6 +54,8 @@ Such a round was 40 ms of mean compute, 22 more on the machine that was slowest 
 
 ## Working ahead
 
+This has since been [timed alone, and deleted](the-whole-run.md#four-devices-each-alone).
+
 [Overlapping rounds](overlapping-rounds.md) lost once, when each frame cost a sleeping thread and a trade. The new form keeps one round in flight, and adds a plain frame to each peer.
 A window's first 8 µs are sent early. With those from all peers, a partition computes the next window's first 8 µs during the round, still within the cap. Slices of 8 and 4 µs wake no host more often.
 

@@ -24,7 +24,7 @@ trace: {packets: all}
 
 TEST(LongStrides, change_no_result_and_keep_the_skew_under_any_schedule) {
   std::set<std::string> seen = expect_promises_kept(busy_tree(), 20, seeds_or(12), Strides::kLong);
-  EXPECT_THAT(seen, testing::IsSupersetOf({"restore", "shift", "pause", "lost datagrams"}));
+  EXPECT_THAT(seen, testing::IsSupersetOf({"restore", "shift", "pause", "lost datagrams", "late datagrams"}));
   for (uint64_t seed = 0; seed < seeds_or(10) && !HasFailure(); ++seed)
     expect_promises_kept(random_scenario(seed, Features::kAll), seed, 1, Strides::kLong);
 }

@@ -247,6 +247,7 @@ class Simulation {
     outcome_.transcript = mix(outcome_.transcript, record.transcript);
     if (record.losses > 0) outcome_.seen.insert("loss");
     if (record.overtakings > 0) outcome_.seen.insert("reordering");
+    if (record.datagram_frames > 0 && record.missed_frames > 0) outcome_.seen.insert("late datagrams");
     if (record.datagram_frames > 0 && record.datagram_losses > 0) outcome_.seen.insert("lost datagrams");
     if (record.pauses > 0) outcome_.seen.insert("pause");
     if (record.full_connections > 0) outcome_.seen.insert("full connection");

@@ -54,6 +54,11 @@ class SimulatedNetwork::Machine final : public transport::Carrier {
     network_.record_.datagram_frames += paths.send(to, std::move(frame), unsent_bytes(to) > 0);
   }
 
+  void miss(PartitionId peer, PartitionId third) override {
+    ++network_.record_.missed_frames;
+    paths.miss(peer, third);
+  }
+
   void keeps_polling(bool does) override {
     if (does || network_.bug_ != Bug::kRestsWithDatagramsUnacknowledged) paths.keeps_polling(does);
   }

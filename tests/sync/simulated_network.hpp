@@ -36,7 +36,7 @@ class SimulatedNetwork {
   struct Record {
     uint64_t transcript = 0;  // a digest of every frame, with the time at which it was read
     uint64_t losses = 0, overtakings = 0, pauses = 0, full_connections = 0;
-    uint64_t datagram_frames = 0, datagram_losses = 0;
+    uint64_t datagram_frames = 0, missed_frames = 0, datagram_losses = 0;
   };
 
   SimulatedNetwork(uint32_t machines, uint64_t seed, Bug bug);

@@ -1,0 +1,44 @@
+# Frames that the network holds up
+
+**Problem.** In [the whole run](the-whole-run.md) of be98bc9b, 41% of the tail was a machine that began its window late. We had put that down to its cores being taken. Most of it was not.
+
+All figures are of 65,536 hosts on 64 virtual machines of four cores, which talk through tunnels.
+
+## What a trace showed
+
+A laboratory build logged each window on every worker (dece90c9), and then each frame as it left and came (b774512d). In one run, a round took 94 ms, of which the last machine's late start was 52.
+
+- **One machine started 250 to 350 ms late, another each time,** in one round of six to twenty. All others had finished the round 2 ms after the last had sent.
+- **It lacked one frame, from one peer.** That frame came in the end, with those behind it. So one pair in 4,000 stalls, about once in 40,000 frames.
+- **Nothing was lost.** No datagram was missing, and TCP's timeouts did not rise. Nearly all such frames had 10 kB or more.
+- It strikes datagrams and streams alike, and mostly one of them at a time.
+
+We infer a timeout in the tunnel's own transport, and cannot see that. A LAN does the same to a flow whose last packet is lost. This is the exchange that [we could not explain](many-machines-at-their-bound.md#the-targets) twice before.
+
+**Wrong guesses.** The delays matched our own timer of eight usual waits, but frames came before it had fired. The streams used BBR, whose pause of 200 ms would fit, but under CUBIC they stalled as often.
+
+## Knowing that a frame is late
+
+A timer cannot tell such a frame from a slow machine, and [questions slow that machine further](sixty-four-machines.md). But nobody finishes a round before all have sent.
+So **a frame of the next round proves that the missing one has left.** It comes when the quickest peer has computed, after about 15 ms. The receiver then asks, if it lacks only a few frames.
+Two to seven of the workers ask in each round, mostly for frames that are only a little late. Each costs a datagram, and one or two copies.
+
+## The way round
+
+Variants took turns of 1.5 s within one run, by the wall clock. These are mean rounds in ms, with the standard error over the turns, from 500 to 750 rounds each.
+
+| The late frame goes | With | Without | Verdict |
+|---|---|---|---|
+| By the pair's stream, and datagrams are distrusted | 47.5 ± 3.7 | 54.4 ± 5.6 | Each needless question left later frames on the stream, where none can be helped. |
+| By the stream as a copy, until its datagram is acknowledged (0a6f3727) | 52.5 ± 3.2 | 61.4 ± 4.2 | We guessed that the stalls that were left had both ways in one tunnel. They were probably those below. |
+| **As a copy by way of the peer that went on** | 56.1 ± 3.5 | 67.1 ± 6.8 | Kept. That peer has just heard the sender, and has just been heard. |
+
+The last is not shown to beat the second. It also covers a pair whose ways all stall, for 25 lines more.
+
+In a trace of it, stalled datagrams came by their copies, mostly within 20 ms of the question. The stalls that were left were of frames that had gone by stream, being over one datagram of 30 kB.
+So a frame now goes as datagrams if it takes up to 18 of them, and is under 63 kB. With packets of 1,500 bytes that is the old limit of 24 kB.
+
+## What is left
+
+Larger frames go by stream, which encrypts them in place and keeps no copy. So fresh payloads, shifts and the rounds between epochs still meet these stalls.
+Nor is a frame missed that goes outside the schedule of a grid or a tree, since its receiver knows only how many such are due.
