@@ -173,7 +173,9 @@ class Simulation {
           [&](PartitionId id) {
             if (uint32_t windows = id % 3; !was_late)
               runs[id]->run_on(last, [&] { return windows == 0 || --windows == 0; });
-            if (runs[id]->plan().sits_out() && (!shift || shift->placement.elements_of(id).empty())) return;
+            if (runs[id]->plan().sits_out() &&
+                (!shift || !std::ranges::binary_search(shift->placement.team(), id)))
+              return;
             results[id] = runs[id]->run_epoch(order, stores[id], shift ? &*shift : nullptr);
             if (!is_late) return;
             if (!runs[id]->plan().sits_out()) bound = runs[id]->plan().skew_bound;  // after a shift
