@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
-#include <ranges>
 #include <thread>
 
 #include "base/system.hpp"
@@ -49,19 +48,18 @@ class Survey {
     const WallDuration deadline = wall_now() + kFirstPatience;
     ask(kFirstPatience);
     const int64_t first_clock_ns = latest_clock_ns();
-    while (roster.state == "running" && lacks_any() && may_advance()) {
+    while (roster.state == "running" && lacks_any_but(roster.vacant) && may_advance()) {
       std::this_thread::sleep_for(20ms);
       ask(kSecondPatience);
       if (wall_now() >= deadline) break;
     }
     for (size_t id = 0; id < partitions.size(); ++id) partitions[id].times = reading(id);
     ask(kSecondPatience);
-    goes_on_ = may_advance() && (!lacks_member() || latest_clock_ns() > first_clock_ns);
+    goes_on_ = may_advance() && (!lacks_any_but(roster.idle) || latest_clock_ns() > first_clock_ns);
     for (size_t id = 0; id < partitions.size(); ++id) {
       auto& times = partitions[id].times;
-      if (!times) continue;
       const std::optional<ClockReading> later = reading(id);
-      if (!later) {  // It has just fallen silent, and its first answer is older than the others' clocks.
+      if (!times || !later) {  // If it has just fallen silent, its answer is older than the others' clocks.
         times.reset();
         partitions[id].answer.reset();
         continue;
@@ -85,19 +83,18 @@ class Survey {
   bool is_vacant(size_t id) const { return std::ranges::binary_search(roster_.vacant, id); }
   bool is_local(size_t id) const { return partitions_[id].machine.boot_id == here_; }
 
-  auto ids() const { return std::views::iota(size_t{0}, partitions_.size()); }
-  bool lacks_any() const {
-    return std::ranges::any_of(ids(), [this](size_t id) { return !answers_[id] && !is_vacant(id); });
-  }
-  bool lacks_member() const {
-    return std::ranges::any_of(ids(), [this](size_t id) { return !answers_[id] && !is_idle(id); });
+  bool lacks_any_but(const std::vector<PartitionId>& excused) const {
+    for (size_t id = 0; id < answers_.size(); ++id) {
+      if (!answers_[id] && !std::ranges::binary_search(excused, id)) return true;
+    }
+    return false;
   }
 
   // The team stops for one that sits out only once the coordinator has missed it. The clocks that go with
   // `frozen` must be those at which it has.
   bool may_advance() const {
     bool any_may = false;
-    for (const size_t id : ids()) {
+    for (size_t id = 0; id < answers_.size(); ++id) {
       if (is_idle(id)) continue;
       if (!answers_[id] && is_local(id) && life_of(partitions_[id].machine.pid) != Life::kAwake) return false;
       if (!answers_[id]) continue;

@@ -47,8 +47,8 @@ void FileSpreader::on_vacated(PartitionId partition) {
   for (auto& [blob, file] : files_) {
     Disk& disk = file.disks[id];
     const auto untold = disk.askers.begin() + (disk.source ? 1 : 0);
-    disk.askers.erase(std::ranges::remove(untold, disk.askers.end(), partition, &Asker::partition).begin(),
-                      disk.askers.end());
+    const auto is_lost = [partition](const Asker& asker) { return asker.partition == partition; };
+    disk.askers.erase(std::remove_if(untold, disk.askers.end(), is_lost), disk.askers.end());
     if (disk.askers.empty()) std::erase(file.waiting, id);
     on_fetched(partition, {blob, /*has_it=*/false});
   }

@@ -177,6 +177,17 @@ def test_a_robbed_machine_sits_out_and_is_taken_back_with_no_restore(lab):
     assert "2 of the 3 workers start" in events(output) and "restoring" not in events(output)
 
 
+def test_the_team_still_changes_beside_a_vacant_partition(lab):
+    output, pids = start_with_a_bench(lab, 4)
+    members = while_alive(output, lambda: team(output))
+    kill(pids[min({0, 1, 2, 3} - members)])
+    pids = await_progress(output, 1, recoveries=1)
+    first = min(while_alive(output, lambda: team(output)))
+    with robbed(pids[first]):
+        while_alive(output, lambda: first not in (team(output) or {first}))
+    stop_and_verify(output)
+
+
 def test_a_keeper_that_sits_out_and_has_a_slow_disk_is_left_out(lab):
     """Only the first two workers store anything of an epoch that they sit out."""
     output, pids = start_with_a_bench(lab, 3)

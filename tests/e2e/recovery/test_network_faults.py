@@ -93,7 +93,7 @@ def start_with_known_ports(lab, *options, **settings):
     machines = Machines(lab)
     for name in range(4):
         machines.add(name, "--listen", f"127.0.0.1:{7000 + name}")
-    output = machines.start(loaded(**settings), 4, *options)
+    output = machines.start(loaded(**settings), 4, "--no-rebalance", *options)  # so that all need their links
     await_progress(output, 2 * MS)
     return output
 
