@@ -47,6 +47,8 @@ The build also had the other changes of its day, to epochs and records. In the f
 | `reference-10ms` | 1.03, 0.98, 1.02 |
 | `training-25ms` | 1.00, 0.98, 0.97 |
 
+Variants that were not tuned on ran once each, taking turns with 03d19ffa and giving its digests. Flapping gained 1.10 with sprayed NSCC on another tree, 1.17 with adaptive routing and 1.11 with flowlets, and nothing on the dragonfly.
+
 ## What stands in the way
 
 With hosts as they are, 1.5 needs the rest at 0.6 of its cost, and on the dragonfly at 0.43.
