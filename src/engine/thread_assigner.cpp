@@ -27,6 +27,7 @@ constexpr uint32_t kIdlePasses = 4;
 ThreadAssigner::ThreadAssigner(Partition& partition, ThreadPool& pool)
     : PartitionJob(partition, pool),
       hand_over_ns_(partition.owns_all() && pool.has_own_cores() ? kQuickHandOverNs : kHandOverNs),
+      crew_(pool.size()),
       regrouper_(partition),
       tasks_(pool.size()),
       desks_(pool.size()) {
@@ -93,8 +94,13 @@ uint32_t ThreadAssigner::cost_ns(UnitId unit) const {
 void ThreadAssigner::lay_out_ready() {
   HorizonTracker& horizons = *partition_.horizons;
   for (const UnitId unit : horizons.ready()) {
-    const Assignment& assignment = assignments_[unit];
-    Ready ready{horizons.due(unit), cost_ns(unit), static_cast<uint16_t>(unit), kHosts, assignment.is_racks};
+    Assignment& assignment = assignments_[unit];
+    if (assignment.home >= crew_.size())
+      reassign(assignment, assignment.home % crew_.size(), assignment.load_ns);
+    assignment.ready_at_ns = crew_.span_ns();
+    assignment.cost_ns = cost_ns(unit);
+    Ready ready{horizons.due(unit), assignment.cost_ns, static_cast<uint16_t>(unit), kHosts,
+                assignment.is_racks};
     const bool is_last = ready.due + assignment.delay_min >= horizons.cap();
     if (!runs_hosts(unit)) {
       ready.rank = is_last ? kLastSwitches : kSwitches;
@@ -125,6 +131,7 @@ ThreadAssigner::Wish ThreadAssigner::wish(unsigned home, unsigned thread) const 
   const Desk& desk = desks_[home];
   const Ready& first = desk.first;
   if (home == thread) return first.wish();
+  if (thread >= crew_.size()) return {kNone, first.due};
   const bool late = pool_.is_late(home);
   // A task that is overdue may well take as long again.
   const uint64_t running_ns = desk.free_at == Clock::time_point{} ? 0 : abs(desk.free_at - pool_.now()) / 1ns;
@@ -160,9 +167,10 @@ void ThreadAssigner::wake_threads(unsigned thread) {
   lay_out_ready();
   if (backlog_ns_ == 0) return;
   std::optional<unsigned> helper = least_loaded_at_rest();
-  if (!helper) return;
-  uint64_t own_ns =
-      pool_.is_late(thread) ? hand_over_ns_ : tasks_[thread].cost_ns + desks_[thread].backlog_ns;
+  if (!helper && crew_.size() == pool_.size()) return;
+  uint64_t own_ns = pool_.is_late(thread) || thread >= crew_.size()
+                        ? hand_over_ns_
+                        : tasks_[thread].cost_ns + desks_[thread].backlog_ns;
   int helpers = 0;
   for (unsigned home = 0; home < desks_.size(); ++home) {
     const Desk& desk = desks_[home];
@@ -172,7 +180,7 @@ void ThreadAssigner::wake_threads(unsigned thread) {
       own_ns += desk.backlog_ns;
     } else {
       pool_.wake(home);
-      const Rank rank = home == *helper ? kNone : wish(home, *helper).first;
+      const Rank rank = !helper || home == *helper ? kNone : wish(home, *helper).first;
       helpers +=
           rank != kNone && (rank != kSpareSwitches || desk.backlog_ns - desk.first.cost_ns >= hand_over_ns_);
     }
@@ -182,7 +190,7 @@ void ThreadAssigner::wake_threads(unsigned thread) {
 
 std::optional<unsigned> ThreadAssigner::least_loaded_at_rest() const {
   std::optional<unsigned> least;
-  for (unsigned thread = 0; thread < pool_.size(); ++thread) {
+  for (unsigned thread = 0; thread < crew_.size(); ++thread) {
     if (pool_.is_resting(thread) && (!least || desks_[thread].load_ns < desks_[*least].load_ns))
       least = thread;
   }
@@ -291,10 +299,11 @@ void ThreadAssigner::finish_run(UnitRun& run) {
     ++member;
   }
   partition_.horizons->finish(run.unit, run.nexts);
+  Assignment& assignment = assignments_[run.unit];
+  if (partition_.owns_all()) crew_.note_finished(assignment.ready_at_ns, assignment.cost_ns);
   Assignment& in_turn = assignments_[++runs_done_ % assignments_.size()];
   if (runs_done_ - in_turn.last_run > kIdlePasses * assignments_.size()) reassign(in_turn, in_turn.home, 0);
   if (!run.has_hosts) return;
-  Assignment& assignment = assignments_[run.unit];
   assignment.last_run = runs_done_;
   assignment.usual_ns = usual_after(assignment.usual_ns, std::reduce(run.took_ns.begin(), run.took_ns.end()));
   reassign(assignment, assignment.home, assignment.usual_ns);

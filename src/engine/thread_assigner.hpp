@@ -8,10 +8,13 @@
 // - Their home was woken and is late. So load moves away from cores that other programs use.
 // - They have less to do than waking their home would take. So a quiet network gathers on one thread.
 //
+// Homes and helpers are of the crew (crew.hpp). Another thread only empties its own desk.
+//
 // Every task passes through the pool's lock, so a choice looks only at the first unit on each desk. And
 // while all threads have plenty, many of them take several short units as one task.
 #pragma once
 
+#include "engine/crew.hpp"
 #include "engine/partition_job.hpp"
 #include "engine/regrouper.hpp"
 #include "engine/unit_run.hpp"
@@ -41,6 +44,8 @@ class ThreadAssigner final : private PartitionJob {
     Duration delay_min = Grouping::kUnreachable;  // from its time to that of any group here
     uint32_t usual_ns = 0;                        // of a run of its hosts
     uint32_t load_ns = 0;                         // the same, unless they have long been idle
+    uint64_t ready_at_ns = 0;                     // in the crew's span, when it last became ready
+    uint32_t cost_ns = 0;                         // as guessed then
     uint32_t last_run = 0;                        // the number of that run
     uint16_t home = 0;
     bool has_hosts = false;
@@ -92,6 +97,7 @@ class ThreadAssigner final : private PartitionJob {
   void finish_run(UnitRun& run);
 
   const uint32_t hand_over_ns_;
+  Crew crew_;                            // all threads, unless the partition is alone
   Regrouper regrouper_;                  // no task starts while it is due
   std::vector<Assignment> assignments_;  // by unit
   std::vector<Task> tasks_;              // by thread

@@ -50,7 +50,7 @@ window::Share ExchangeDriver::first_round(const window::Share& share) {
 // A paced run has time to spare.
 void ExchangeDriver::begin_windows(Engine& engine, bool is_paced) {
   mesh_.carrier().keeps_polling(true);
-  if (plan_.has_warm_cores) return;
+  if (plan_.alone() || plan_.has_warm_cores) return engine.keep_awake({});
   engine.keep_awake(is_paced ? kBriefSpin : std::max(kBriefSpin, transport::Spinner::round_spin_max()));
 }
 
