@@ -36,6 +36,9 @@ MANY_HOSTS = {"topology.fat_tree": "{pods: 64, racks_per_pod: 64, hosts_per_rack
               "topology.rate": "400Gbps", "host.per_process": "32",
               "traffic": "{permutation: {size: 64kB}, start: 100us}"}
 
+REQUESTS = {"topology.fat_tree": "{pods: 7, racks_per_pod: 11, hosts_per_rack: 15}", "programs": TCP,
+            "switch.routing": "ecmp", "stop": "20s", "traffic": "{sizes: 2kB, load: 0.000001, duration: 10s}"}
+
 RDMA = "examples/rdma.yaml"
 MEGABYTES = {"topology.fat_tree": "{pods: 4, racks_per_pod: 4, hosts_per_rack: 8}",
              "topology.rate": "400Gbps", "traffic": "{permutation: {size: 200MB}}"}
@@ -122,6 +125,9 @@ CASES = {
                  cut("5ms", traffic__sizes="100B", traffic__load="0.002", traffic__incast="null")),
     "idle": Case("4,096 hosts at 0.05% load for a second", REFERENCE,
                  cut("1s", stop="2s", traffic__load="0.0005", traffic__incast="null")),
+    **{f"requests-on-{threads}":
+       Case("a few TCP requests at a time among 1,155 hosts, for ten seconds", REFERENCE, REQUESTS, threads)
+       for threads in (1, 7)},
     "rdma": Case("megabyte RDMA writes at 400 Gb/s, on 128 hosts and one core", RDMA, MEGABYTES, 1),
     "rdma-fresh": Case("the same with fresh payloads", RDMA, MEGABYTES | {"traffic.payload": "fresh"}, 1),
     "rdma-polling": Case("`rdma` with players that never sleep", RDMA,

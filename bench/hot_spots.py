@@ -26,9 +26,13 @@ TRANSPORT = {"hosts": "all", "run": ["transport", "{index}", "{flows}"]}
 
 def incast(arguments: argparse.Namespace) -> None:
     flood = str(arguments.build / "tests/guests/open_loop_static")
+    pods, racks = (6, 8) if arguments.small else (16, 16)
+    hosts = pods * racks * 16
+    senders = [hosts * (2 * index + 1) // 128 for index in range(64)]
     programs = [TRANSPORT, {"hosts": 0, "run": [flood]},
-                {"hosts": list(range(69, 4096, 63)), "run": [flood, "198.18.0.1"], "start": "50us"}]
-    settings = cut(f"{arguments.us or 1000}us", stop=f"{arguments.us or 1000}us")
+                {"hosts": senders, "run": [flood, "198.18.0.1"], "start": "50us"}]
+    settings = cut(f"{arguments.us or 3000}us", stop=f"{arguments.us or 3000}us") | tree(pods, racks, 16)
+    settings["sync"] = arguments.sync
     both: list[Settings] = [settings, settings | {"programs": json.dumps(programs)}]
     rises = []
     for _ in range(arguments.repeats):
@@ -68,6 +72,8 @@ def rebalance(arguments: argparse.Namespace, name: str, more: Settings) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--us", type=int, help="of virtual time")
+    parser.add_argument("--small", action="store_true", help="the incast on 768 hosts")
+    parser.add_argument("--sync", default="strict", help="of the incast")
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parse(parser, ["incast", "reference", "zipf", "racks", "slow"])
     os.environ.setdefault("SLOWLIGHT_TOKEN", secrets.token_hex(16))
