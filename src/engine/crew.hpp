@@ -24,6 +24,12 @@ class Crew {
 
   void note_finished(uint64_t ready_at_ns, uint64_t cost_ns);
 
+  // Tasks wait behind one that should have ended so long ago. Usual costs say nothing about such work.
+  void note_held_up(uint64_t overdue_ns);
+
+  // For tests.
+  void resize(unsigned size) { size_ = size; }
+
  private:
   unsigned threads_, size_;
   uint64_t span_ns_ = 0;

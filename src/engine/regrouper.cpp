@@ -29,6 +29,12 @@ VirtualTime Regrouper::jitter(VirtualTime from, VirtualTime horizon) {
   return random.below(2) == 0 ? horizon : horizon - Duration(random.below(to_ps(horizon - from)));
 }
 
+std::optional<unsigned> Regrouper::jitter_crew() {
+  constexpr uint64_t kCallsPerSize = 20;
+  if (!jitter_ || jitter_->below(kCallsPerSize) != 0) return std::nullopt;
+  return 1 + jitter_->below(partition_.options.threads);
+}
+
 void Regrouper::regroup() {
   const auto start = GroupTuner::Clock::now();
   partition_.regroup(*std::exchange(new_counts_, std::nullopt));

@@ -19,6 +19,9 @@ class Regrouper {
   // `horizon`, or for tests any earlier time that lies after `from`.
   VirtualTime jitter(VirtualTime from, VirtualTime horizon);
 
+  // For tests, now and then any size for the crew.
+  std::optional<unsigned> jitter_crew();
+
   bool is_due() const { return new_counts_.has_value(); }
 
   // At rest, once it is due.

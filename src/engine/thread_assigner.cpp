@@ -209,6 +209,7 @@ bool ThreadAssigner::has_tasks() const {
 bool ThreadAssigner::take(unsigned thread) {
   if (!has_tasks()) return false;
   lay_out_ready();
+  if (thread >= crew_.size()) look_for_hold_ups();
   const std::optional<unsigned> home = choose(thread);
   if (home) {
     const Rank rank = desks_[*home].first.rank;
@@ -217,6 +218,13 @@ bool ThreadAssigner::take(unsigned thread) {
   }
   if (pool_.size() > 1) wake_threads(thread);
   return home.has_value();
+}
+
+void ThreadAssigner::look_for_hold_ups() {
+  for (const Desk& desk : desks_) {
+    if (!desk.waiting.empty() && desk.free_at != Clock::time_point{} && desk.free_at < pool_.now())
+      crew_.note_held_up((pool_.now() - desk.free_at) / 1ns);
+  }
 }
 
 // From its own desk, and no more than its share of all that is ready.
@@ -301,6 +309,7 @@ void ThreadAssigner::finish_run(UnitRun& run) {
   partition_.horizons->finish(run.unit, run.nexts);
   Assignment& assignment = assignments_[run.unit];
   if (partition_.owns_all()) crew_.note_finished(assignment.ready_at_ns, assignment.cost_ns);
+  if (const auto size = regrouper_.jitter_crew(); size && partition_.owns_all()) crew_.resize(*size);
   Assignment& in_turn = assignments_[++runs_done_ % assignments_.size()];
   if (runs_done_ - in_turn.last_run > kIdlePasses * assignments_.size()) reassign(in_turn, in_turn.home, 0);
   if (!run.has_hosts) return;

@@ -92,6 +92,7 @@ class ThreadAssigner final : private PartitionJob {
   void reassign(Assignment& assignment, unsigned home, uint32_t load_ns);
   void extend();
   bool runs_hosts(UnitId unit) const;
+  void look_for_hold_ups();
   bool takes_more(unsigned thread, Rank rank) const;
   void start(unsigned thread, Desk& desk);
   void finish_run(UnitRun& run);

@@ -28,6 +28,10 @@ constexpr std::chrono::nanoseconds kPatience = 150us;
 constexpr std::chrono::nanoseconds kGrace = 300us;
 constexpr int kSpreadParts = 2;
 
+// One thread looks in this often, even if nobody wakes it: a job may use fewer threads than it comes to need.
+constexpr unsigned kLookout = 1;
+constexpr std::chrono::nanoseconds kLookoutPeriod = 10ms;
+
 // Beyond this many doublings, a wait is as good as endless.
 constexpr unsigned kTimeoutsMax = 20;
 
@@ -254,6 +258,7 @@ void ThreadPool::rest(unsigned thread, Held& held) {
   std::optional<Clock::duration> limit;
   if (job_ != nullptr && !core_of_.empty()) limit = kGrace * (1 << std::min(state.timeouts, kTimeoutsMax));
   if (job_ != nullptr && job_->has_tasks() && std::ranges::min(dues_) < kWorking) limit = kPatience;
+  if (thread == kLookout) limit = std::min(limit.value_or(kLookoutPeriod), kLookoutPeriod);
   const Clock::time_point until = limit ? now_ + kSpinTime + *limit : kResting;
   if (state.timeouts == 0) state.spin_end = now_ + spin_time_;
   unlock_and_wake(thread, held);

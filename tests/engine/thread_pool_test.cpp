@@ -1,7 +1,9 @@
 #include "engine/thread_pool.hpp"
 
 #include <gtest/gtest.h>
+
 #include <sched.h>
+#include <latch>
 
 #include "base/time.hpp"
 
@@ -54,6 +56,27 @@ TEST(ThreadPool, an_overdue_task_gets_the_core_of_a_free_thread) {
     if (job.offered.size() == 1 && job.ended_on == job.offered.front()) return;
   }
   FAIL() << "the task never ended on the core that it was given";
+}
+
+// Its first task ends only once another thread has taken the second, and it wakes none.
+class UnannouncedJob final : public ThreadPool::Job {
+ public:
+  bool take(unsigned /*thread*/) override { return has_tasks() && ++taken_ != 0; }
+  void perform(unsigned /*thread*/) override { both_.arrive_and_wait(); }
+  void finish(unsigned /*thread*/) override {}
+  bool has_tasks() const override { return taken_ < 2; }
+
+ private:
+  int taken_ = 0;
+  std::latch both_{2};
+};
+
+TEST(ThreadPool, a_thread_that_nobody_wakes_comes_for_tasks_that_are_left) {
+  ThreadPool pool(3, false);
+  for (int trial = 0; trial < 5; ++trial) {
+    UnannouncedJob job;
+    pool.run(job);
+  }
 }
 
 // The trades in a minute, if a task is overdue 1 ms after each, and all are in vain and last so long.
