@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Measures what a hot spot costs, in alternating runs.
 
-    bench/hot_spots.py incast -- --local 16 --threads 1
+    bench/hot_spots.py incast -- --local 16 --threads 2 --set sync=causal
+    bench/hot_spots.py incast --small -- --threads 6
     bench/hot_spots.py zipf racks -- --local 8 --threads 1
     bench/hot_spots.py slow
 
@@ -32,7 +33,6 @@ def incast(arguments: argparse.Namespace) -> None:
     programs = [TRANSPORT, {"hosts": 0, "run": [flood]},
                 {"hosts": senders, "run": [flood, "198.18.0.1"], "start": "50us"}]
     settings = cut(f"{arguments.us or 3000}us", stop=f"{arguments.us or 3000}us") | tree(pods, racks, 16)
-    settings["sync"] = arguments.sync
     both: list[Settings] = [settings, settings | {"programs": json.dumps(programs)}]
     rises = []
     for _ in range(arguments.repeats):
@@ -73,7 +73,6 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--us", type=int, help="of virtual time")
     parser.add_argument("--small", action="store_true", help="the incast on 768 hosts")
-    parser.add_argument("--sync", default="strict", help="of the incast")
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parse(parser, ["incast", "reference", "zipf", "racks", "slow"])
     os.environ.setdefault("SLOWLIGHT_TOKEN", secrets.token_hex(16))
