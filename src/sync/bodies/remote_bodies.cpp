@@ -173,6 +173,7 @@ uint32_t RemoteBodies::adopt(unsigned thread, const Packet& packet, supervisor::
   if (packet.bytes - matches.bytes >= kHoldBytesMin && congested(key.destination) &&
       owner_of(key.source) == mesh_.self()) {
     store_.put(key, StoredBody::of(body.joined(packet.bytes)));
+    if (holds_until_.load() != now_ + spell_) holds_until_ = now_ + spell_;
     return mesh_.self() | kHeldBack;
   }
   if (mine.lanes.empty() || mine.lanes.back() != &lane) mine.lanes.push_back(&lane);
@@ -210,7 +211,8 @@ void RemoteBodies::end_adoptions(unsigned thread) {
   }
   mine.lanes.clear();
   keep_up(mine);
-  mesh_.attend();
+  // Behind a short queue, a host asks for a held body in the very window that needs it.
+  now_ < holds_until_.load() ? mesh_.carrier().poll() : mesh_.attend();
 }
 
 uint32_t RemoteBodies::rebind(unsigned, const Packet& packet) {

@@ -129,6 +129,7 @@ class RemoteBodies : public ForeignBodies {
   const placement::Placement& placement_;
   Duration spell_;  // drops that are no further apart are of one spell
   VirtualTime now_;
+  std::atomic<VirtualTime> holds_until_;               // a spell after it last held a body back
   std::atomic<supervisor::HostPool*> pool_ = nullptr;  // from which it has borrowed
   Dictionary dictionary_;
   KnownTails tails_;
