@@ -12,6 +12,8 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [The training step on 32 cores](the-step-on-32-cores.md)
 - [Bands: few horizons and many tasks](bands.md)
 - [Sparse runs](sparse-runs.md)
+- [Threads that cannot help](crews.md)
+- [What the fixes of model 15 cost the reference](cost-of-model-15.md)
 - [Shards: a strict window without a lock](shards.md)
 - [The exchange that ends a window](exchanging-windows.md)
 - [A window's own state, and the exchange's own driver](window-state.md)
@@ -43,6 +45,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Relaying frames, and spinning](relaying-frames.md)
 - [What splitting a run costs inside a worker](lanes.md)
 - [Shipping packets between machines](shipping-bodies.md)
+- [A hot partition](hot-partition.md)
 - [What a body between machines costs](waiting-bodies.md)
 - [Datagrams beside TCP](datagrams.md)
 - [Encrypting packets between machines](encrypting-packets.md)

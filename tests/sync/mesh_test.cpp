@@ -302,6 +302,16 @@ TEST_F(RemoteBodiesTest, bodies_are_held_back_only_while_drops_go_on) {
   EXPECT_GT(bytes_for_a_hundred(), 100'000U);
 }
 
+TEST_F(RemoteBodiesTest, a_held_body_is_sent_between_two_tasks_of_its_holder) {
+  drop_for_a_while();
+  const Packet held = send();
+  auto fetched = std::async(std::launch::async, [&] { bodies[2].fetch(0, held); });
+  const auto is_fetched = [&] { return fetched.wait_for(1ms) == std::future_status::ready; };
+  for (int task = 0; task < 30'000 && !is_fetched(); ++task) bodies[0].end_adoptions(0);
+  EXPECT_TRUE(is_fetched());
+  while (!is_fetched()) machines.carriers[0]->poll();
+}
+
 TEST_F(RemoteBodiesTest, a_checkpoint_finds_exactly_the_live_bodies) {
   const Packet pushed = send();
   drop_for_a_while();
