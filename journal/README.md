@@ -30,6 +30,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [The whole run of 65,536 hosts](the-whole-run.md), and [frames that the network holds up](stalled-frames.md)
 - [Warm cores, and a host's quota](warm-cores.md)
 - [Levelling many machines](levelling.md)
+- [One decider](one-decider.md)
 - [Running on past an epoch's end](running-on.md)
 - [Shifts that overlap their steps](streamed-shifts.md)
 - [Many machines: the targets, and what stands in their way](many-machines-at-their-bound.md)
