@@ -260,7 +260,8 @@ std::optional<Placement> Decider::find_shares(const Epoch& epoch, const RoundMod
   const Earnings::Price price{epoch.outlook.shift_s, epoch.outlook.left_s};
   const double proven = gain_of(proposed), promised = gain_of(best), wall_s = epoch.any().wall_s;
   const double unproven_s = promised > 0 ? wall_s * std::clamp(1 - proven / promised, 0.0, 1.0) : 0;
-  const bool is_due = of_shares_.add(proven, wall_s + std::exchange(unproven_s_, unproven_s), price);
+  const bool is_due =
+      of_shares_.add(proven, wall_s + std::min(std::exchange(unproven_s_, unproven_s), wall_s), price);
   const bool needs_room =
       std::ranges::any_of(model.runners, [](const auto& runner) { return runner.load > runner.load_max; }) &&
       std::ranges::count(best, 0) < std::ranges::count(present, 0);

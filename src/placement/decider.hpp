@@ -100,7 +100,7 @@ class Decider {
   double memory_bytes_ = 0;       // of the run then
   double exchange_s_ = 0;         // and what RoundModel has
   std::vector<double> proposal_;  // by partition: the part of all load that it should gain; -1 to sit out
-  double unproven_s_ = 0;         // of the last epoch, which it earns from too if the next bears it out
+  double unproven_s_ = 0;         // of the last epoch, which earns too, as far as the next bears it out
   std::vector<Spell> spells_;     // by partition
   Earnings of_shares_{/*dearer_by=*/2}, of_spares_{4}, of_absence_{4};
   bool has_named_ = false;  // a laggard, in the last epoch
