@@ -50,9 +50,8 @@ It spent 61 s after its last epoch, and nothing told where. `events.log` now giv
 
 | Change | Before | After | Method |
 |---|---|---|---|
-| The ledger's closing check reads pieces of 512 kB on all cores, beside the hosts' last files. It still reads every byte. | 30 to 40 s for 15 GB, by disk samples | No wait beyond those files, with 0.7 to 1.1 GB | 64 machines, seven runs. The segments shrank too, so this is not the change alone. |
+| The ledger's closing check reads pieces of 512 kB on all cores, beside the hosts' last files. It still reads every byte. | 30 to 40 s for 15 GB, by disk samples | No wait beyond those files, with 0.7 to 1.1 GB | 64 machines, six runs. The segments shrank too, so this is not the change alone. |
 | A coming flow's hosts are prefetched. | 957, 929, 935 ms | 332, 363, 352 ms | The counting thread's samples, for 3.3 million flows on 32,768 hosts, in turn |
-| A backlog's rows are written beside the counting of the next. | 2.2, 3.7, 2.2 s | 2.2, under 2, 2.4 s | 7.4 million rows on three busy cores, which settles nothing |
 | The percentiles' classes and sizes go side by side, with the same bits. | | 0.4 s for 15 million flows | Three cores. Not timed before. |
 | A worker draws its flows beside the making of its plan. | | | Not timed. By a profile those take about 0.9 and 0.45 s with 50 million flows, so it saves the second at most. |
 
@@ -61,9 +60,11 @@ A whole file had been read into new memory, and each segment copied from that in
 **Checking segments during the run, and only their files' times at the end, was rejected.** It would miss what a device spoils later, and the workers' copies go on the strength of this check.
 
 **My wrong guess.** On 64 machines the closing tables took 6 to 10 s with 10 to 15 million flows, against 0.8 s here, and the disk then only 0.1 s more. I took them to be waiting behind `syncfs`, and that for scattered appends.
-But another's `syncfs` did not hold them up, and a bare program synced appends to 32,768 files in 0.7 to 0.9 s. Those runs were cut by `stop`, and one early flow had held back 14 million rows. The second and third changes are for that.
+But another's `syncfs` did not hold them up, and a bare program synced appends to 32,768 files in 0.7 to 0.9 s. Those runs were cut by `stop`, and one early flow had held back 14 million rows. The prefetching is for that.
+Writing those rows beside the counting of the next (93472a4f) took 2.8, 3.0 and 2.8 s against 2.8, 3.2 and 2.8 for 11 million on three cores, and was not kept. More cores were not tried.
 
 What is left on that coordinator of eight cores is 1 to 2 s for the hosts' last files, and the rows that are held back. The exit takes 0.3 s here.
+On three busy cores and 16,384 hosts, the prefetching hardly showed in the wall time of 7.4 million rows: 2.2, 3.7 and 2.2 s against 2.4, 3.7 and 2.6.
 
 **Set-up hardly moved.** It is a chain of short steps: 1.1 s to pin each host's `{index}`, 0.3 for the layout, a gauge's first reading, the placement, and on each worker the flows, the plan and the hosts.
 A pass over all flows takes 15 ns for each. It cannot be shared out, since each start is a running sum, and an incast's senders come from one running shuffle.

@@ -73,22 +73,6 @@ void FlowResults::time_by(std::unique_ptr<IdealTimes> ideals) {
   feed_.emplace(traffic_, nullptr);
 }
 
-// One slow flow may have held back millions, so their rows are written beside the next ones' counting.
-void FlowResults::retire_while(const auto& is_due) {
-  std::vector<Row> full;
-  Aside writing;
-  while (is_due()) {
-    retire_oldest();
-    if (rows_.size() < kRowsHeldMax) continue;
-    writing.join();
-    full.swap(rows_);
-    rows_.clear();
-    writing.start([&] { write_rows(full); });
-    flush_other_tables();
-  }
-  writing.join();
-}
-
 void FlowResults::add_epoch(const CommittedEpoch& epoch) {
   for (const FlowDone& report : epoch.records.completions) {
     const bool is_open = report.flow >= retired_ && report.flow < summary_.total;
@@ -98,7 +82,7 @@ void FlowResults::add_epoch(const CommittedEpoch& epoch) {
     ++summary_.finished;
   }
   waits_->add_epoch(epoch.records);
-  retire_while([&] { return !done_.empty() && (done_.front() != kNever || oldest().is_endless()); });
+  while (!done_.empty() && (done_.front() != kNever || oldest().is_endless())) retire_oldest();
   loads_->add_epoch(epoch.records);
   flush();
   update_partial_table();
@@ -140,16 +124,15 @@ void FlowResults::finish(VirtualTime end) {
     due_until_stop_from_ = first_due_until_stop(*left);
   const bool lists_all = lists_all_ || is_complete_;
   if (!lists_all) loads_->end_period_by(measured_.run_end);
-  retire_while([&] {
+  while (retired_ < summary_.total) {
+    if (!lists_all && retired_ >= after_jobs_ && oldest().start >= measured_.run_end) {
+      summary_.total = std::max(needed_, retired_);
+      summary_.never_due += summary_.total - retired_;
+      break;
+    }
+    retire_oldest();
     if (rows_left_) rows_left_->store(summary_.total - retired_, std::memory_order_relaxed);
-    return retired_ < summary_.total &&
-           (lists_all || retired_ < after_jobs_ || oldest().start < measured_.run_end);
-  });
-  if (retired_ < summary_.total) {
-    summary_.total = std::max(needed_, retired_);
-    summary_.never_due += summary_.total - retired_;
   }
-  if (rows_left_) *rows_left_ = 0;
   feed_.reset();
   summary_.measured = measured_;
   summary_.total -= summary_.not_awaited + summary_.endless;
@@ -290,6 +273,7 @@ void FlowResults::add_outcome(const Flow& flow, VirtualTime done) {
 }
 
 void FlowResults::add_row(const Flow& flow, const Waits& waits, VirtualTime done, Duration ideal) {
+  if (rows_.size() == kRowsHeldMax) flush();
   Row& row = rows_.emplace_back(Row{.flow = flow, .slowdown = INFINITY, .waits = !waits.empty()});
   if (flow.is_endless()) {
     row.flow.bytes = 0;
@@ -325,8 +309,8 @@ std::optional<std::string> FlowResults::find_undelivered() const {
   return std::nullopt;
 }
 
-void FlowResults::write_rows(std::span<const Row> all) {
-  table_.write_rows<Row>(all, [this](Rows& rows, const Row& row) {
+void FlowResults::flush() {
+  table_.write_rows<Row>(rows_, [this](Rows& rows, const Row& row) {
     const Flow& flow = row.flow;
     std::array<char, 32> digits{};  // std::to_chars is several times as fast as fmt at this
     char* end = digits.begin();
@@ -341,15 +325,7 @@ void FlowResults::write_rows(std::span<const Row> all) {
     };
     marks_waits_ ? add_with_nics(int{row.waits}) : add_with_nics();
   });
-}
-
-void FlowResults::flush() {
-  write_rows(rows_);
   rows_.clear();
-  flush_other_tables();
-}
-
-void FlowResults::flush_other_tables() {
   waits_->flush();
   if (rounds_) rounds_->flush();
   if (!hpcc_rows_.empty()) context_.files.append(std::string(kHpccExportFile), std::exchange(hpcc_rows_, {}));

@@ -87,14 +87,11 @@ class FlowResults : public Output {
 
   std::optional<FlowId> find_left_flow();
   const Flow& oldest() { return feed_->front().flow; }
-  void retire_while(const auto& is_due);
   void retire_oldest();
   void prefetch_for(const Flow& flow) const;
   std::optional<std::string> find_undelivered() const;
   void add_flow_time(const Flow& flow, VirtualTime due, VirtualTime done);
-  void write_rows(std::span<const Row> all);
   void flush();
-  void flush_other_tables();
   void update_partial_table();
   std::optional<std::string> blame_silence(const Flow& unfinished) const;
 
