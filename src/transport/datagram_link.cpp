@@ -7,9 +7,8 @@
 namespace slowlight::transport {
 namespace {
 
-// Without losses, a stream sends more pieces more cheaply. Larger frames are full buffers, which come in
-// bulk.
-constexpr size_t kLosslessPiecesMax = 18, kLosslessBytesMax = 63 << 10, kLossyBytesMax = 128 << 10;
+// Without losses, a stream sends a larger frame more cheaply.
+constexpr size_t kLosslessBytesMax = 24 << 10, kLossyBytesMax = 128 << 10;
 
 constexpr size_t kPaddingBytesMax = 9000;  // only loopback has longer packets
 
@@ -40,8 +39,7 @@ size_t DatagramLink::pieces_of(const Frame& frame) const {
 
 bool DatagramLink::try_send(Frame& frame) {
   const size_t before = unacknowledged_bytes_, after = before + frame.bytes.size();
-  if (!is_trusted_ || after > room_bytes_ ||
-      pieces_of(frame) > (adds_parity_ ? kPiecesMax : kLosslessPiecesMax) ||
+  if (!is_trusted_ || after > room_bytes_ || pieces_of(frame) > kPiecesMax ||
       frame.bytes.size() > (adds_parity_ ? kLossyBytesMax : kLosslessBytesMax))
     return false;
   unacknowledged_bytes_ = after;
@@ -77,12 +75,6 @@ std::deque<Frame> DatagramLink::take_back(bool distrust) {
   return std::exchange(unacknowledged_, {});
 }
 
-void DatagramLink::copy_late_frames(const std::function<void(PartitionId, ByteView)>& take) {
-  if (late_ < oldest_) return;
-  for (copied_until_ = std::max(copied_until_, oldest_); copied_until_ < oldest_ + unacknowledged_.size();)
-    take(third_, content_of(unacknowledged_[copied_until_++ - oldest_]));
-}
-
 std::optional<Bytes> DatagramLink::spare() {
   if (spares_.empty()) return std::nullopt;
   Bytes buffer = std::move(spares_.back());
@@ -115,9 +107,9 @@ void DatagramLink::send_frame(uint64_t number, uint16_t flags) {
 }
 
 // Whatever the peer hears wins the path trust, so until then each datagram is as long as a frame's may be.
-void DatagramLink::send_header(uint16_t flags, PartitionId third) {
+void DatagramLink::send_header(uint16_t flags) {
   const Bytes padding(is_trusted_ ? 0 : std::min(piece_bytes_max_, kPaddingBytesMax), '\0');
-  add_datagram({.frame = oldest_ + unacknowledged_.size(), .frame_bytes = third, .flags = flags}, padding);
+  add_datagram({.frame = oldest_ + unacknowledged_.size(), .flags = flags}, padding);
   if (flags == kAnswer) trusted_from_ = std::min(trusted_from_, datagrams_sent_);
   transmit_(std::span(batch_).first(std::exchange(batched_, 0)));
 }
@@ -153,12 +145,8 @@ void DatagramLink::hear(const Header& header) {
     bytes.clear();
     if (spares_.size() < kSparesMax) spares_.push_back(std::move(bytes));
   }
-  if ((header.flags & kMissing) == 0 || oldest_ != header.awaited || unacknowledged_.empty()) return;
-  if ((header.flags & kLate) != 0) {
-    late_ = oldest_;
-    third_ = PartitionId(header.frame_bytes);
-  }
-  if ((header.flags & kLate) == 0 || adds_parity_) send_frame(oldest_, kAnswer);
+  if ((header.flags & kMissing) != 0 && oldest_ == header.awaited && !unacknowledged_.empty())
+    send_frame(oldest_, kAnswer);
 }
 
 std::optional<ByteView> DatagramLink::receive(ByteView datagram, Bytes& storage) {

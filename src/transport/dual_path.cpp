@@ -20,11 +20,14 @@ DualPath::DualPath(PartitionId self, uint32_t partitions, size_t room_bytes, Way
       peer_room_bytes_(room_bytes / std::clamp(partitions - 1, 1U, kSendersMax)),
       ways_(std::move(ways)),
       peers_(partitions),
-      awaits_answer_(partitions) {}
+      awaits_answer_(partitions),
+      detours_(self, partitions, ways_.stream, std::bind_front(&DualPath::read_frame, this)) {}
 
 void DualPath::keeps_polling(bool does) {
   uses_datagrams_ = does;
-  if (!does) hand_over(/*distrust=*/false);
+  if (does) return;
+  hand_over(/*distrust=*/false);
+  detours_.forget();
 }
 
 void DualPath::offer(PartitionId to) {
@@ -42,9 +45,9 @@ bool DualPath::send(PartitionId to, Frame frame, bool unsent) {
   set_number(frame, peer.frames_numbered++);
   if (uses_datagrams_) {
     offer(to);
+    detours_.on_sent(to, ByteView(frame.bytes).substr(Channel::kHeaderBytes));
     if (peer.link && !unsent && peer.link->try_send(frame)) {
       awaits_answer_[to].store(true, std::memory_order_relaxed);
-      copy_late_frames(to);
       return true;
     }
     if (peer.link) peer.link->try_path();
@@ -61,7 +64,7 @@ std::optional<Bytes> DualPath::spare(PartitionId to) {
 void DualPath::on_stream_frame(PartitionId from, ByteView frame) {
   CompactReader in(frame);
   const auto number = in.fixed<uint64_t>();
-  if (number == kPassOn || number == kPassedOn) return unwrap(from, frame);
+  if (number >= Detours::kFirstNote && number != kOffer) return detours_.on_note(from, frame);
   Peer& peer = peers_[from];
   std::unique_lock lock(peer.mutex);
   if (number == kOffer) {
@@ -76,7 +79,7 @@ void DualPath::on_stream_frame(PartitionId from, ByteView frame) {
   // Only the end that dialed knows where to send the first datagram, and it may have no frames of its own.
   if (peer.link && uses_datagrams_) peer.link->try_path();
   lock.unlock();
-  read_frame(from, frame);
+  on_arrival(from, frame);
 }
 
 void DualPath::on_datagram(std::span<char> datagram, const std::function<void(PartitionId)>& is_from) {
@@ -91,23 +94,22 @@ void DualPath::on_datagram(std::span<char> datagram, const std::function<void(Pa
   try {
     Bytes storage;
     const std::optional<ByteView> frame = peer.link->receive(bytes, storage);
-    copy_late_frames(from);
     lock.unlock();
-    if (frame) read_frame(from, *frame);
+    if (frame) on_arrival(from, *frame);
   } catch (const WireError& error) {
     throw PeerLost(from, error.what());
   }
+}
+
+void DualPath::on_arrival(PartitionId from, ByteView frame) {
+  detours_.on_arrival(from, CompactReader(frame).fixed<uint64_t>());
+  read_frame(from, frame);
 }
 
 void DualPath::read_frame(PartitionId from, ByteView frame) {
   const auto number = CompactReader(frame).fixed<uint64_t>();
   peers_[from].sequencer.add(number, frame.substr(sizeof number), frames_kept_,
                              [&](ByteView content) { ways_.deliver(from, content); });
-}
-
-void DualPath::miss(PartitionId from, PartitionId third) {
-  const std::lock_guard lock(peers_[from].mutex);
-  if (peers_[from].link) peers_[from].link->miss(third);
 }
 
 void DualPath::repair(Suspects suspects) {
@@ -127,27 +129,6 @@ void DualPath::hand_over(bool distrust) {
     for (Frame& frame : peers_[id].link->take_back(distrust))
       ways_.stream(id, {std::move(frame.bytes), true});
   }
-}
-
-void DualPath::copy_late_frames(PartitionId to) {
-  peers_[to].link->copy_late_frames(
-      [&](PartitionId third, ByteView frame) { send_wrapped(third, kPassOn, to, frame); });
-}
-
-void DualPath::send_wrapped(PartitionId to, uint64_t kind, PartitionId other, ByteView frame) {
-  CompactReader::require(to < peers_.size() && to != self_);
-  Frame wrapped{Bytes(Frame::kRoomBytes, '\0').append(bytes_of(other)).append(frame)};
-  set_number(wrapped, kind);
-  ways_.stream(to, std::move(wrapped));
-}
-
-void DualPath::unwrap(PartitionId from, ByteView wrapped) {
-  CompactReader in(wrapped);
-  const auto kind = in.fixed<uint64_t>();
-  const auto other = in.fixed<PartitionId>();
-  CompactReader::require(other < peers_.size() && other != self_);
-  const ByteView frame = wrapped.substr(sizeof kind + sizeof other);
-  kind == kPassOn ? send_wrapped(other, kPassedOn, from, frame) : read_frame(other, frame);
 }
 
 }  // namespace slowlight::transport

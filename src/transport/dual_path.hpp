@@ -3,14 +3,15 @@
 //
 // Datagrams cost less and survive loss better, so the frames of windows go that way (datagram_link.hpp). The
 // stream does all else: it carries the keys and large frames, it serves where datagrams do not get through,
-// it passes on the late frames of others, and it takes over whatever stays unacknowledged. So only streams
-// need congestion control, or watching for a cut.
+// and it takes over whatever stays unacknowledged. So only streams need congestion control, or watching for a
+// cut. It also carries the copies of late frames (detours.hpp).
 #pragma once
 
 #include <memory>
 #include <mutex>
 
 #include "transport/datagram_link.hpp"
+#include "transport/detours.hpp"
 #include "transport/sequencer.hpp"
 
 namespace slowlight::transport {
@@ -47,15 +48,16 @@ class DualPath {
   void on_datagram(std::span<char> datagram, const std::function<void(PartitionId)>& is_from);
 
   // See Carrier::miss().
-  void miss(PartitionId from, PartitionId third);
+  void miss(PartitionId from, PartitionId third) {
+    detours_.miss(from, peers_[from].sequencer.next(), third);
+  }
 
   // For a wait that lasts unusually long, and for one that lasts so long that the streams should take over.
   void repair(Suspects suspects);
   void fall_back() { hand_over(/*distrust=*/true); }
 
  private:
-  // In place of a frame's number. The last two go on with a partition, and a frame for it or from it.
-  static constexpr uint64_t kOffer = UINT64_MAX, kPassOn = kOffer - 1, kPassedOn = kOffer - 2;
+  static constexpr uint64_t kOffer = UINT64_MAX;  // in place of a frame's number
 
   struct Peer {
     std::mutex mutex;  // guards all but the last
@@ -67,9 +69,7 @@ class DualPath {
 
   void offer(PartitionId to);
   void hand_over(bool distrust);
-  void send_wrapped(PartitionId to, uint64_t kind, PartitionId other, ByteView frame);
-  void unwrap(PartitionId from, ByteView wrapped);
-  void copy_late_frames(PartitionId to);
+  void on_arrival(PartitionId from, ByteView frame);
   void read_frame(PartitionId from, ByteView frame);
 
   PartitionId self_;
@@ -77,6 +77,7 @@ class DualPath {
   Ways ways_;
   std::vector<Peer> peers_;
   std::vector<std::atomic<bool>> awaits_answer_;  // by peer: its link may have frames to repair
+  Detours detours_;
   LossWatch losses_;
   std::atomic<bool> uses_datagrams_ = false;
   std::atomic<size_t> frames_kept_ = 0;

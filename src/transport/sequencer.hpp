@@ -31,6 +31,12 @@ class Sequencer {
     reading_ = false;
   }
 
+  // The number of the first frame that has not been read.
+  uint64_t next() {
+    const std::lock_guard lock(mutex_);
+    return next_;
+  }
+
  private:
   void read_next(std::unique_lock<std::mutex>& lock, ByteView frame, const auto& read) {
     lock.unlock();

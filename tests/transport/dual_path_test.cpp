@@ -167,40 +167,39 @@ TEST_F(DualPathTest, the_stream_takes_over_while_datagrams_are_blocked) {
   EXPECT_EQ(b.read, a.sent);
 }
 
-TEST_F(DualPathTest, frames_pass_a_third_machine_for_as_long_as_their_own_path_is_held_up) {
+TEST_F(DualPathTest, frames_pass_a_third_machine_for_as_long_as_their_own_way_is_held_up) {
   End third(kThird);
   find_the_path();
+  b.paths.miss(0, kThird);  // in vain, but frames are kept from now on
+  settle();
   for (int stall = 0; stall < 30; ++stall) {
-    ASSERT_TRUE(a.send(3000));
+    ASSERT_EQ(a.send(stall % 2 == 0 ? 3000 : 100'000), stall % 2 == 0);
     b.paths.miss(0, kThird);
     b.pass_to(a);
     for (int frame = 0; frame < 5; ++frame) {
-      ASSERT_TRUE(a.send(10));
+      a.send(10);
       a.pass_to(third);
       third.pass_to(b);
       ASSERT_EQ(b.read, a.sent);
     }
-    const auto acknowledge = [&] {
-      settle();
-      b.send(10);
-      settle();
-    };
-    acknowledge();
-    ASSERT_TRUE(a.send(10));
+    settle();
+    a.send(10);
     ASSERT_THAT(a.for_third, testing::IsEmpty());
-    acknowledge();
+    settle();
   }
   EXPECT_EQ(b.read, a.sent);
   EXPECT_THAT(third.read, testing::IsEmpty());
 }
 
-TEST_F(DualPathTest, a_missed_frame_goes_again_as_datagrams_too_where_they_get_lost) {
-  lose_a_frame();
-  ASSERT_TRUE(a.send(10));
-  a.datagrams.clear();
+TEST_F(DualPathTest, a_full_link_is_not_filled_further_by_copies) {
+  b.paths.miss(0, kThird);
+  settle();
+  for (int frame = 0; frame < 10; ++frame) a.send(100'000);
   b.paths.miss(0, kThird);
   b.pass_to(a);
-  a.pass_to(b);
+  a.send(10);
+  EXPECT_THAT(a.for_third, testing::IsEmpty());
+  settle();
   EXPECT_EQ(b.read, a.sent);
 }
 
