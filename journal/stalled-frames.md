@@ -33,12 +33,13 @@ Variants took turns of 1.5 s within one run, by the wall clock. These are mean r
 | By the stream as a copy, until its datagram is acknowledged (0a6f3727) | 52.5 ± 3.2 | 61.4 ± 4.2 | We guessed that the stalls that were left had both ways in one tunnel. They were probably those below. |
 | **As a copy by way of the peer that went on** | 56.1 ± 3.5 | 67.1 ± 6.8 | Kept. That peer has just heard the sender, and has just been heard. |
 
-The last is not shown to beat the second. It also covers a pair whose ways all stall, for 25 lines more.
+The last is not shown to beat the second. It also covers a pair whose ways all stall.
 
-In a trace of it, stalled datagrams came by their copies, mostly within 20 ms of the question. The stalls that were left were of frames that had gone by stream, being over one datagram of 30 kB.
-So a frame now goes as datagrams if it takes up to 18 of them, and is under 63 kB. With packets of 1,500 bytes that is the old limit of 24 kB.
+In a trace of it, 39 stalled datagrams came by their copies, mostly within 20 ms of the question. The 15 stalls that were left were of frames that had gone by stream, which keeps no copy, being over one datagram of 30 kB.
+Sending frames of up to 63 kB as datagrams (1d8f72a2) left about one stall in an epoch, but five to eight in those after a shift, when the codecs learn afresh and frames are large.
+So `Detours` now keeps the last 256 kB for each peer, whichever way they went, and the limit of datagrams is as it was. It keeps nothing until a frame has first been late.
 
 ## What is left
 
-Larger frames go by stream, which encrypts them in place and keeps no copy. So fresh payloads, shifts and the rounds between epochs still meet these stalls.
+Fresh payloads put more on their way than is kept, and would only fill their links further. Shifts and the rounds between epochs keep nothing. So those still meet these stalls.
 Nor is a frame missed that goes outside the schedule of a grid or a tree, since its receiver knows only how many such are due.
