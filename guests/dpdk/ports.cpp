@@ -145,6 +145,8 @@ Ports::Number Ports::take_for_flow_to(uint32_t host) {
 
 // NOLINTBEGIN(readability-convert-member-functions-to-static): the declarations are those of the sockets'
 // form
+void Ports::tell_drops() const { die("a DPDK port has no socket whose drops it could tell"); }
+
 void Ports::send(std::span<mmsghdr> messages, std::span<const Number> ports) {
   std::array<rte_mbuf*, kBatchMax> frames;
   for (size_t i = 0; i < messages.size(); ++i) frames[i] = frame_of(messages[i].msg_hdr, ports[i]);
