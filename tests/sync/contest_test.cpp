@@ -39,6 +39,13 @@ TEST_P(ContestTest, it_finds_the_best_shape_and_then_trying_costs_little) {
   EXPECT_LT(run({45, 300, 30, 40, 90}, 100'000), 1.04);
 }
 
+TEST_P(ContestTest, an_inherited_champion_is_left_in_peace_for_a_while) {
+  contest.inherit();
+  EXPECT_DOUBLE_EQ(run({30, 300, 45, 40, 90}, 1000), 1);
+  run({45, 300, 30, 40, 90}, 2000);
+  EXPECT_EQ(contest.champion(), 2);
+}
+
 TEST_P(ContestTest, it_follows_a_change_of_the_network) {
   run({1, 2, 2, 2, 2}, 100'000);
   EXPECT_EQ(contest.champion(), 0);

@@ -25,6 +25,7 @@ constexpr WallDuration kRestMin = 5s;
 
 void Contest::on_window(size_t way, WallDuration took, double gained) {
   now_ += took;
+  if (idle_windows_ > 0) return void(--idle_windows_);
   if (!match_) {
     rests_until_[champion_] = WallDuration::max();
     // Candidates with fewer hops are listed later, and the start-up timing is hard on them.

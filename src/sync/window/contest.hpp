@@ -19,6 +19,9 @@ class Contest {
   Contest(size_t ways, size_t champion, unsigned settling = 1)
       : champion_(champion), settling_(settling), rests_until_(ways) {}
 
+  // The champion has come from an earlier contest, whose losers are not worth trying again at once.
+  void inherit() { idle_windows_ = kInheritedWindows; }
+
   size_t champion() const { return champion_; }
 
   bool has_match() const { return match_.has_value(); }
@@ -31,6 +34,9 @@ class Contest {
   void on_window(size_t way, WallDuration took, double gained = 1);
 
  private:
+  // Several times what matches against all rivals take.
+  static constexpr unsigned kInheritedWindows = 1500;
+
   struct Turn {
     double took_s = 0, gained = 0;
   };
@@ -48,7 +54,7 @@ class Contest {
   void judge(Match& match);
 
   size_t champion_;
-  unsigned settling_;
+  unsigned settling_, idle_windows_ = 0;
   WallDuration now_{};                     // of all windows together
   std::vector<WallDuration> rests_until_;  // by way
   std::optional<Match> match_;

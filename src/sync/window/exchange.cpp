@@ -135,6 +135,7 @@ void Exchange::keep(std::span<const Shape> candidates, Shape shape, bool parks_b
     for (const Shape other : candidates) enter(other);
   }
   crown(enter(shape));
+  if (contest_) contest_->inherit();
   parks_bodies_ = parks_bodies;
   round();
 }
