@@ -135,7 +135,8 @@ void Exchange::keep(std::span<const Shape> candidates, Shape shape, bool parks_b
     for (const Shape other : candidates) enter(other);
   }
   crown(enter(shape));
-  if (contest_) contest_->inherit();
+  // The other shapes differ with the team, and may have been chosen by the timing at start-up alone.
+  if (contest_ && has_one_step()) contest_->inherit();
   parks_bodies_ = parks_bodies;
   round();
 }
