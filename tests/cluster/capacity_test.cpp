@@ -72,10 +72,15 @@ class TightCluster final : ScriptedWorkers {
   // As under a container's OOM killer: the worker dies with its guests, and is back after so many ticks.
   void kill_whole_workers() { restart_ticks_ = 3 << random_.below(6); }
 
-  void lose_two_in_one_recovery() {
-    lose(0);
-    pass(1200ms);
-    lose(1);
+  // Both are members of the team. The second is lost early in the replay, or in its last epoch.
+  void lose_two_in_one_recovery(bool is_late) {
+    const auto committed = [&] { return coordinator_->history().epochs.size(); };
+    ASSERT_TRUE(await([&] { return !at_work().empty() && committed() >= saved_epochs_ + 4; })) << log_;
+    const size_t before = committed();
+    lose_member();
+    ASSERT_TRUE(await([&] { return replayed_ && (!is_late || *replayed_ + 2 == before); })) << log_;
+    ASSERT_EQ(committed(), before) << log_;
+    lose_member();
   }
 
   uint32_t count() const { return rooms_.size(); }
@@ -85,6 +90,15 @@ class TightCluster final : ScriptedWorkers {
  private:
   bool goes_on() const { return coordinator_->phase() < Coordinator::Phase::kEnding; }
   const placement::Placement& placement() const { return coordinator_->assignment().division().placement; }
+
+  bool await(const std::function<bool()>& has_happened) {
+    for (int tick = 0; tick < 300 && !has_happened(); ++tick) pass(100ms);
+    return has_happened();
+  }
+
+  void lose_member() {
+    lose(coordinator_->workers().assigned_machines()[coordinator_->assignment().team().front()].disk);
+  }
 
   MachineInfo info_of(uint32_t machine) const override {
     const uint64_t room = rooms_[machine], threads = threads_[machine];
@@ -125,6 +139,8 @@ class TightCluster final : ScriptedWorkers {
 
   // One machine is five times as slow as the others, and exchanges may cost far more than the work.
   EpochCosts costs_of(PartitionId partition, const message::RunEpoch& order) override {
+    if (order.order.checkpoint) saved_epochs_ = order.epoch + 1;
+    if (order.replay) replayed_ = order.epoch;
     const auto& machines = coordinator_->workers().assigned_machines();
     const auto element_s = [&](PartitionId id) { return (machines[id].disk == slow_ ? 5 : 1) * 4e-3; };
     const auto compute_s = [&](PartitionId id) { return placement().elements_of(id).size() * element_s(id); };
@@ -159,6 +175,8 @@ class TightCluster final : ScriptedWorkers {
   std::vector<uint32_t> threads_;
   uint32_t ticks_ = 0, restart_ticks_ = 0;
   std::multimap<uint32_t, uint32_t> restarts_;  // machines, by tick
+  EpochNumber saved_epochs_ = 0;                // by the last checkpoint
+  std::optional<EpochNumber> replayed_;         // the last that a worker has finished
 };
 
 TEST(Capacity, no_start_shift_or_move_exceeds_a_limit_that_is_known) {
@@ -192,12 +210,15 @@ TEST(Capacity, so_does_one_whose_workers_die_with_their_guests) {
 }
 
 TEST(Capacity, a_second_loss_in_a_replay_is_not_taken_for_a_lack_of_memory) {
-  for (uint64_t seed = 0; seed < 20; ++seed) {
-    TightCluster cluster(seed, Scarce::kNothing);
-    if (cluster.count() < 4) continue;
-    cluster.lose_two_in_one_recovery();
-    EXPECT_TRUE(cluster.gets_further()) << seed;
-    EXPECT_THAT(cluster.log(), testing::Not(testing::ContainsRegex("too large|their memory"))) << seed;
+  const auto [first, count] = seeds(20);
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    for (const bool is_late : {false, true}) {
+      TightCluster cluster(seed, Scarce::kNothing);
+      if (cluster.count() < 4) continue;
+      cluster.lose_two_in_one_recovery(is_late);
+      EXPECT_TRUE(cluster.gets_further()) << seed;
+      EXPECT_THAT(cluster.log(), testing::Not(testing::ContainsRegex("too large|their memory"))) << seed;
+    }
   }
 }
 
