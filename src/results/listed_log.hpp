@@ -10,7 +10,7 @@ namespace slowlight {
 
 inline constexpr std::string_view kListedLogName = "partitions.csv";
 
-// Its row for that list. Empty if there is no such log.
+// Its row for that list. Empty if there is no such log, or it cannot be read and so is set aside.
 std::string row_of_log(const Path& folder);
 
 // Nothing can write it again. So that the next list does not vouch for one that no longer begins as the last

@@ -4,11 +4,12 @@ import io
 import json
 import re
 import shutil
+import subprocess
 
 import pytest
 import zstandard
 
-from harness import Lab, Output, flow_experiment, slowlight
+from harness import SLOWLIGHT, Lab, Output, flow_experiment, slowlight
 
 
 def recorded(tmp_path_factory, **trace):
@@ -127,6 +128,17 @@ def test_damage_to_a_file_that_no_table_is_checked_against(sampled, tmp_path, na
     slowlight("verify", copy)
     assert (copy / "partitions.csv.damaged").exists() == is_kept
     assert (copy / name).exists() == (name == "identity.json")
+
+
+@pytest.mark.parametrize("is_listed", [True, False])
+def test_a_log_of_the_partitions_that_cannot_be_read_is_set_aside(sampled, tmp_path, is_listed):
+    copy = shutil.copytree(sampled.path, tmp_path / "copy")
+    if not is_listed:
+        (copy / "files.csv").unlink()
+    subprocess.run(["strace", "-f", "-o", "/dev/null", "-P", copy / "partitions.csv", "-e",
+                    "inject=read,pread64:error=EIO", SLOWLIGHT, "resume", copy], check=True)
+    slowlight("verify", copy)
+    assert (copy / "partitions.csv.damaged").exists()
 
 
 def test_the_log_of_the_partitions_may_grow_after_the_end(sampled, tmp_path):
