@@ -126,7 +126,6 @@ void ProcessFiles::fork_from(const ProcessFiles& parent) {
   replace(folder, parent.folder);
   replace_program(program, parent.program);
   replace(command_line, parent.command_line);
-  searched_inodes.append(parent.searched_inodes.data(), parent.searched_inodes.size());
   umask = parent.umask;
   program_index = parent.program_index;
   descriptors.copy_from(parent.descriptors);
@@ -135,7 +134,7 @@ void ProcessFiles::fork_from(const ProcessFiles& parent) {
 void ProcessFiles::exec(File& new_program, std::string_view arguments) {
   replace(command_line, arguments);
   replace_program(program, node_of(&new_program));
-  searched_inodes.clear();
+  examinations = 0;
 }
 
 void ProcessFiles::exit() {

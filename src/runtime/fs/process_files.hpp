@@ -1,7 +1,6 @@
 // What the file system keeps for a host and for each process, and what the process code and the loader call.
 #pragma once
 
-#include "freestanding/vector.hpp"
 #include "runtime/fd/descriptors.hpp"
 
 namespace slowlight::runtime {
@@ -24,10 +23,10 @@ struct ProcessFiles {
   Node* folder = nullptr;   // the working folder
   Node* program = nullptr;  // /proc/self/exe
   uint32_t umask = 022;
-  uint32_t program_index = 0;                 // as start() was told, here or in an ancestor
-  std::string_view command_line;              // as it was at exec, for other processes to read in /proc
-  uint64_t examined_inode = 0;                // of what it last asked the status of by name
-  Vector<uint64_t> searched_inodes{arena()};  // see check_partial_listing
+  uint32_t program_index = 0;     // as start() was told, here or in an ancestor
+  std::string_view command_line;  // as it was at exec, for other processes to read in /proc
+  uint64_t examined_inode = 0;    // of what it last asked the status of by name
+  uint32_t examinations = 0;      // of that in a row: see check_partial_listing
 
   // For the host's program number `index`, from 0: the working folder and the three standard streams.
   void start(uint32_t index);

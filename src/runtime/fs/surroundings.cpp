@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "runtime/fs/blobs.hpp"
 #include "runtime/fs/file_system.hpp"
@@ -161,11 +162,11 @@ std::string_view as_told(const Node& node, std::string_view path, std::span<char
 }
 
 void check_partial_listing(const Node& folder) {
+  constexpr uint32_t kExaminationsOfImport = 3;  // whether it is an archive, whether a folder, and its date
   ProcessFiles& files = *current.process->files;
   const bool is_unasked = files.program->name.starts_with("python") && files.examined_inode == folder.inode &&
-                          std::ranges::count(files.searched_inodes, folder.inode) == 0;
+                          std::exchange(files.examinations, 0) >= kExaminationsOfImport;
   if (!is_unasked) fail_for_withheld(folder);
-  files.searched_inodes.push_back(folder.inode);
 }
 
 bool is_real_folder(const Node& parent, std::string_view name) {

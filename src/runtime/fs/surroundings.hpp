@@ -38,7 +38,7 @@ std::string_view as_told(const Node& node, std::string_view path, std::span<char
 [[noreturn]] void fail_for_withheld(const Node& node);
 
 // The running process has listed a folder without some of the user's files. That fails the host, but for the
-// one listing that Python makes unasked of each folder on its module path, straight after asking its status.
+// listing that Python makes unasked of each entry of its module path, known by the questions that precede it.
 void check_partial_listing(const Node& folder);
 
 bool is_real_folder(const Node& parent, std::string_view name);

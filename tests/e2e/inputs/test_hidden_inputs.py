@@ -159,3 +159,20 @@ def test_a_wildcard_beside_a_script_finds_all_or_stops_the_run(lab, other, scrip
     assert "tools, whose files are not all shown" in launch("stopped", 1).summary["reason"]
     assert other in launch("shown", 0, show=["../tools"]).text(0)
     assert other not in launch("hidden", 0, hide=[".."]).text(0)
+
+
+@pytest.mark.parametrize("listing", ["folder.glob('*')", "os.path.isdir(folder) and os.listdir(folder)",
+                                     "folder.exists() and folder.glob('*')"])
+def test_so_does_a_listing_by_python_that_first_asks_for_the_folder(lab, listing):
+    code = f"import os, pathlib\nfolder = pathlib.Path('../data')\nprint(*({listing}))"
+    file = project(lab.path, "/usr/bin/python3 ../tools/main.py", "../tools/main.py", "../data/a",
+                   files={"tools/main.py": code, "data/a": "", "data/b": ""})
+    assert "data, whose files are not all shown" in run(file, lab.path / "out", status=1).summary["reason"]
+
+
+@pytest.mark.parametrize("path", ["..", "../tools:..", "..:../tools/.."])
+def test_python_may_list_a_folder_for_each_entry_of_its_module_path(lab, path):
+    file = project(lab.path, f"PYTHONPATH={path} /usr/bin/python3 ../tools/main.py", "../tools/main.py",
+                   files={"tools/main.py": "import json, pkg", "tools/notes": "", "pkg/__init__.py": "print(42)"},
+                   show=["../pkg"])
+    assert run(file, lab.path / "out").text(0) == "42\n"
