@@ -69,22 +69,27 @@ std::vector<uint32_t> links_of(const YAML::Node& entry, const Record& record,
 
 }  // namespace
 
-Faults::Fault Faults::read(const YAML::Node& entry) {
+Faults::Fault Faults::read(const YAML::Node& entry, std::optional<int64_t> stop_ps) {
   const auto value_or = [&](const char* key, int64_t otherwise) {
     return has(entry, key) ? quantity(entry[key]) : otherwise;
   };
   const bool is_random = choice_in(entry["timing"]) == "random";
-  return {.reason = has(entry, "rate")     ? ""
-                    : has(entry, "loss")   ? "link_loss"
-                    : has(entry, "switch") ? "switch_down"
-                                           : "link_down",
-          .rate_bps = value_or("rate", 0),
-          .from_ps = value_or("at", 0),
-          .until_ps = value_or("until", INT64_MAX),
-          .every_ps = is_random ? 0 : value_or("every", 0),
-          .for_ps = value_or("for", 0),
-          .is_certain = !is_random && !has(entry, "host") && (!has(entry, "links") || strikes_all(entry)),
-          .has_drawn_times = is_random};
+  Fault fault{.reason = has(entry, "rate")     ? ""
+                        : has(entry, "loss")   ? "link_loss"
+                        : has(entry, "switch") ? "switch_down"
+                                               : "link_down",
+              .rate_bps = value_or("rate", 0),
+              .from_ps = value_or("at", 0),
+              .until_ps = value_or("until", INT64_MAX),
+              .every_ps = is_random ? 0 : value_or("every", 0),
+              .for_ps = value_or("for", 0),
+              .is_certain = !is_random && !has(entry, "host") && (!has(entry, "links") || strikes_all(entry)),
+              .has_drawn_times = is_random};
+  if (fault.every_ps > 0 && stop_ps > fault.from_ps) {  // no episode begins from then on
+    const int64_t last_ps = *stop_ps - 1 - (*stop_ps - 1 - fault.from_ps) % fault.every_ps;
+    fault.until_ps = last_ps + std::min(fault.until_ps - last_ps, fault.for_ps);
+  }
+  return fault;
 }
 
 Faults::Faults(const Record& record)
@@ -95,11 +100,12 @@ Faults::Faults(const Record& record)
   const std::vector<size_t> tiers = record.tiers();
   std::vector<bool> is_struck(record.links.size());
   const Settings settings(record.folder);
+  const auto stop_ps = settings.time_ps("stop");
   std::vector<YAML::Node> entries = items_of(settings.at("faults"));
   if (settings.text("topology.file")) entries.push_back(YAML::Load("{links: all, loss: its error rates}"));
   for (const YAML::Node& entry : entries) {
     const auto place = static_cast<uint32_t>(faults_.size());
-    Fault& fault = faults_.emplace_back(read(entry));
+    Fault& fault = faults_.emplace_back(read(entry, stop_ps));
     if (fault.rate_bps != 0) fault.is_certain &= record.rules.is_certain(entry);
     for (const uint32_t link : links_of(entry, record, tiers)) {
       by_link_[link].push_back(place);

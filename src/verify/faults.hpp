@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <string_view>
 
 #include "verify/record.hpp"
@@ -39,7 +40,7 @@ class Faults {
     bool has_drawn_times = false;
   };
 
-  static Fault read(const YAML::Node& entry);
+  static Fault read(const YAML::Node& entry, std::optional<int64_t> stop_ps);
 
   // Under the faults that are certain, or under all that may strike.
   int64_t rate_bps(uint32_t link, int64_t time_ps, bool under_all) const;

@@ -81,6 +81,13 @@ def test_verify_allows_what_drawn_slowdowns_do_to_a_packet(lab, drawn):
     slowlight("verify", lab.run(settings).path)
 
 
+@pytest.mark.parametrize("stop", ["1ms", "1010us", "1020us"])
+def test_verify_knows_that_no_episode_begins_after_the_stop(lab, stop):
+    fault = {"link": "h0>tor0", "rate": "10Gbps", "every": "100us", "for": "20us"}
+    settings = {**slowed(lab, "transport", {}, fault, 100_000_000), "stop": stop, "trace": {"packets": "all"}}
+    slowlight("verify", lab.run(settings).path)
+
+
 @pytest.mark.parametrize("guest, host", SENDERS[:2], ids=["sockets", "rdma"])
 def test_a_slowed_nic_is_kept_busy_through_a_kill_and_a_move(lab, guest, host):
     fault = {"link": "h0>tor0", "rate": "10Gbps", "every": "100us", "for": "50us", "until": "20ms"}
