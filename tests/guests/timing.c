@@ -1,5 +1,6 @@
 // How a program times its own work: the rate of rdtsc, and its share of a core.
 #include <pthread.h>
+#include <semaphore.h>
 #include <stdlib.h>
 #include <sys/resource.h>
 #include <sys/time.h>
@@ -35,6 +36,30 @@ static void calibrating(void) {
   printf("%.1f\n", 1e3 * (double)cycles / (double)ns);
 }
 
+static sem_t is_stamped;
+static volatile long stamp;
+
+static void* take_stamp(void* unused) {
+  sem_wait(&is_stamped);
+  printf("%ld\n", (long)__rdtsc() - stamp);
+  return unused;
+}
+
+// Prints how many ticks a stamp takes to another thread, after what looks like a calibration.
+static void handing_over(void) {
+  pthread_t other;
+  sem_init(&is_stamped, 0, 0);
+  pthread_create(&other, NULL, take_stamp, NULL);
+  usleep(100);
+  clock_ns(CLOCK_MONOTONIC);
+  getpid(), getppid();
+  stamp = (long)__rdtsc();
+  execute(10000);
+  stamp = (long)__rdtsc();
+  sem_post(&is_stamped);
+  pthread_join(other, NULL);
+}
+
 enum { kThreadsMax = 8 };
 static long rounds_of[kThreadsMax], niceness_of[kThreadsMax], begin_ns, end_ns;
 
@@ -64,4 +89,4 @@ static void sharing(void) {
   }
 }
 
-MAIN_WITH_CASES(CASE(calibrating), CASE(sharing))
+MAIN_WITH_CASES(CASE(calibrating), CASE(handing_over), CASE(sharing))

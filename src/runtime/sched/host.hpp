@@ -344,6 +344,7 @@ struct Host : HostCommon {
   LoadAverage load;
   CallMeter meter{devices[0].nic, port->config};
   Device devices[Port::kNics];
+  VirtualTime counter_shown;  // the latest that rdtsc has shown any thread of a free CPU
 
   Duration instruction_cost = port->config.cpu.instruction_cost;
   Skipping skipping{kNever};

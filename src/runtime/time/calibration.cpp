@@ -59,7 +59,9 @@ void CalibrationWatch::check_rate(const Pair& closing, Duration cost) const {
     // The clock's read has just been made, or is to come as far from this one as in the first pair.
     const VirtualTime clock_at = closes ? last_at_ : time + pair_.gap;
     const bool is_moved = keeps_distance_ && (closes || computed != Length::kNone);
-    counter_shown_ = std::max(counter_shown_, is_moved ? clock_at + pair_.distance : time);
+    counter_shown_ = is_moved ? clock_at + pair_.distance : time;
+    if (Host& host = this_host(); !host.is_counted)
+      host.counter_shown = counter_shown_ = std::max(counter_shown_, host.counter_shown);
   }
   if (computed != Length::kNone) {
     stage_ = Stage::kComputed;

@@ -64,6 +64,12 @@ def test_so_it_does_if_calls_part_the_reads(lab, steps):
     assert "Set host.cpu: counted" in lab.run(calibrating([steps]), status=1).summary["reason"]
 
 
+@pytest.mark.parametrize("cores", [1, 2])
+def test_rdtsc_does_not_go_back_from_one_thread_to_another(lab, cores):
+    output = lab.run(experiment(program(0, TIMING, "handing_over"), host={"cores": cores}))
+    assert int(output.text(0)) >= 0
+
+
 def sharing(niceness, microseconds=40_000, **host):
     env = {"NICENESS": " ".join(map(str, niceness)), "MICROSECONDS": str(microseconds)}
     return experiment(program(0, TIMING, "sharing", env=env), host=host)
