@@ -183,9 +183,9 @@ static void take_packet(const struct packet* packet, int64_t size, struct sockad
     if (packet->offset == before) flow->done_bytes += size;
     if (packet->kind == kData && packet->offset > before) ++out_of_order;
     carried_bytes += (flow->done_bytes - before) * ((load_from_ns <= now) & (now < load_to_ns));
-    if (new_bytes && flow->done_bytes > before)
+    if (new_bytes)
       fprintf(new_bytes, "%ld,%u,%u,%u,%ld\n", now, flow->src, ntohs(from.sin_port),
-              ntohs(flow->receiver.sin_port), size);
+              ntohs(flow->receiver.sin_port), flow->done_bytes - before);
     const int has_gap = packet->kind == kProbe && packet->offset > before;
     static struct packet ack;
     ack.flow = flow->id, ack.kind = has_gap ? kGap : kAck, ack.offset = flow->done_bytes;

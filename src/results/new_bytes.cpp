@@ -185,11 +185,12 @@ void NewBytes::settle(const DiskLists<GoodputSample>& sorted,
          ((extent_ == kCutShort || hosts_[host].lacks_end) && row.start >= hosts_[host].newest))) {
       row.basis = Basis::kUnknown;
       if (!warning_ && row.start < context_.experiment.measure.to) {
-        warning_ =
-            extent_ == kCutShort
-                ? "goodput.csv has empty cells for what the players had yet to report."
-                : fmt::format("goodput.csv has empty cells, since h{}'s {} lacks its end. Flush each row.",
-                              host, kNewBytesFile);
+        warning_ = extent_ == kCutShort
+                       ? "goodput.csv has empty cells for what the players had yet to report."
+                       : fmt::format(
+                             "goodput.csv has empty cells, since h{}'s {} lacks its end. Flush each row, "
+                             "and write one of 0 bytes for a repeat.",
+                             host, kNewBytesFile);
       }
     }
     write(row);

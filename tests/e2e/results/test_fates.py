@@ -181,3 +181,12 @@ def test_the_report_draws_a_program_beside_the_flows(lab):
     assert "h0 to h1" in set(table(figures / "goodput-of-each-flow.csv").series)
     measured = table(output.path / "goodput.csv").gbps.sum()
     assert table(figures / "total-goodput.csv").gbps.sum() == pytest.approx(measured, rel=0.01)
+
+
+def test_the_report_of_a_player_that_gets_only_probes_is_whole(lab):
+    (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n0,1,100000000,0\n")
+    output = lab.run(experiment(program("0-1", GUESTS / "minimal", "{index}", "{flows}"), stop="3ms",
+                                traffic={"file": "flows.csv"}, measure={"goodput": 1, "interval": "500us"},
+                                faults=[{"link": "h1>tor0", "down": True, "at": "1200us"}]))
+    cells = [row["bytes"] for row in output.table("goodput.csv")]
+    assert len(cells) == 3 and all(cells)
