@@ -173,6 +173,6 @@ def test_so_does_a_listing_by_python_that_first_asks_for_the_folder(lab, listing
 @pytest.mark.parametrize("path", ["..", "../tools:..", "..:../tools/.."])
 def test_python_may_list_a_folder_for_each_entry_of_its_module_path(lab, path):
     file = project(lab.path, f"PYTHONPATH={path} /usr/bin/python3 ../tools/main.py", "../tools/main.py",
-                   files={"tools/main.py": "import json, pkg", "tools/notes": "", "pkg/__init__.py": "print(42)"},
-                   show=["../pkg"])
+                   files={"tools/main.py": "import json, pkg", "tools/notes": "",
+                          "pkg/__init__.py": "print(42)"}, show=["../pkg"])
     assert run(file, lab.path / "out").text(0) == "42\n"
