@@ -43,8 +43,8 @@ def test_a_file_that_an_argument_names_is_shown(lab):
 
 def test_a_complete_run_warns_of_the_machines_files_and_of_listings_that_lack_some(lab):
     (lab.path / "outside").write_text("x")
-    (lab.path / "named").write_text("x")
-    settings = experiment(reader(lab, "/etc/shadow", "../absent"), program(0, "ls", "..", "../named"))
+    (lab.path / "named").write_text("import json")  # for which Python lists the script's folder
+    settings = experiment(reader(lab, "/etc/shadow", "../absent"), program(0, "/usr/bin/python3", "../named"))
     output = lab.run(settings, "--local", 2)
     [warning] = output.summary["warnings"]
     assert warning.endswith(f"under `show`: /etc/shadow, {lab.path}") and warning in output.process.stdout
