@@ -18,6 +18,8 @@ namespace slowlight {
 
 namespace {
 
+constexpr mode_t kOthersSearch = S_IXGRP | S_IXOTH;
+
 constexpr size_t kCopiedBytes = 4 << 20;
 
 // A run leaves a file for each host, and removing one may wait for the device.
@@ -153,15 +155,19 @@ bool LocalDisk::is_closed(const std::string& name) {
   return status && (status->st_mode & (S_IRGRP | S_IROTH)) == 0;
 }
 
-// They lose only the right to search it. So the mode still says who had that, even after a crash.
+// Only those who lose the right to search it keep the right to list it. So the mode still says who they are,
+// even after a crash, and the sticky bit says that it was not the owner who barred them.
 void LocalDisk::bar_others() {
   const auto status = status_of("");
-  if (status && change_mode(status->st_mode, status->st_mode & ~(S_IXGRP | S_IXOTH))) sync("");
+  if (!status || (status->st_mode & kOthersSearch) == 0) return;
+  const mode_t taken = kOthersSearch | (~status->st_mode & kOthersSearch) << 2;
+  if (change_mode(status->st_mode, (status->st_mode & ~taken) | S_ISVTX)) sync("");
 }
 
 void LocalDisk::admit_others() {
-  if (const auto status = status_of(""))
-    change_mode(status->st_mode, status->st_mode | (status->st_mode & (S_IRGRP | S_IROTH)) >> 2);
+  const auto status = status_of("");
+  if (!status || (status->st_mode & (S_ISVTX | kOthersSearch)) != S_ISVTX) return;
+  change_mode(status->st_mode, (status->st_mode & ~S_ISVTX) | (status->st_mode & (S_IRGRP | S_IROTH)) >> 2);
 }
 
 // Some file systems have no modes, and another user's folder is theirs to close.

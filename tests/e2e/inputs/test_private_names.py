@@ -5,7 +5,7 @@ import subprocess
 import pytest
 import zstandard
 
-from harness import SLOWLIGHT, slowlight
+from harness import SLOWLIGHT, experiment, program, slowlight
 from projects import NOBODY, ONE, as_user, interrupt, needs_root, project, run
 
 pytestmark = needs_root
@@ -63,6 +63,14 @@ def test_a_folder_is_closed_all_through_its_rebuild(lab, shared, lost, mode):
     assert list(out.glob("committed/*.manifest")) and b"HUSH" not in what_others_see(out)
     slowlight("resume", out, *workers)
     assert (b"HUSH" in what_others_see(out / "committed")) == (mode == 0o755)
+
+
+@pytest.mark.parametrize("mode", [0o744, 0o754, 0o750])
+def test_resume_keeps_the_mode_that_the_owner_gave_the_ledger(lab, mode):
+    ledger = lab.run(experiment(program(0, "true"))).path / "committed"
+    ledger.chmod(mode)
+    slowlight("resume", ledger.parent)
+    assert ledger.stat().st_mode & 0o7777 == mode
 
 
 def test_a_private_file_that_only_an_argument_names_closes_the_results(shared):
