@@ -86,8 +86,13 @@ void Egress::set_rate(Rate rate) {
 }
 
 [[gnu::noinline]] void Egress::send_and_announce(const Outbound& packet, VirtualTime not_before) {
-  if (packet.sender) packet.sender->unsent_bytes += packet.bytes;
-  hold(packet, not_before, true);
+  const Duration lead = tx_delay_max_ == Duration{} ? Duration{} : context_.port.config.net.tx_delay;
+  if (not_before > context_.now() + lead) {
+    push_held({not_before - lead, holds_++, packet, false, true});
+  } else {
+    nic_.inside().announce(packet, number_ >= Sender::kInside);
+  }
+  send(packet, not_before);
 }
 
 void Egress::forget(Sender& sender) {
@@ -183,11 +188,15 @@ VirtualTime Egress::delayed(VirtualTime time, VirtualTime& last_ready) {
   return nic_.draws() ? time + nic_.draws()->tx_delay(time, last_ready) : time;
 }
 
-[[gnu::noinline]] void Egress::hold(const Outbound& packet, VirtualTime not_before, bool is_announced) {
+[[gnu::noinline]] void Egress::hold(const Outbound& packet, VirtualTime not_before) {
   const VirtualTime ready = delayed(context_.now(), last_ready_);
   const bool counted = not_before <= ready;
   if (counted) count(packet);
-  held_.push_back({std::max(ready, not_before), holds_++, packet, counted, is_announced});
+  push_held({std::max(ready, not_before), holds_++, packet, counted, false});
+}
+
+void Egress::push_held(const Held& held) {
+  held_.push_back(held);
   std::push_heap(held_.begin(), held_.end(), is_later);
   if (held_[0].until < held_timer_.when()) context_.timers.arm(held_timer_, held_[0].until);
 }
@@ -196,9 +205,12 @@ void Egress::release_held(VirtualTime now) {
   while (!held_.empty() && held_[0].until <= now) {
     std::pop_heap(held_.begin(), held_.end(), is_later);
     const Held& held = held_.back();
-    if (!held.counted) count(held.packet);
-    if (held.is_announced) nic_.inside().announce(held.packet, number_ >= Sender::kInside);
-    enqueue(held.packet);
+    if (held.is_announcement) {
+      nic_.inside().announce(held.packet, number_ >= Sender::kInside);
+    } else {
+      if (!held.counted) count(held.packet);
+      enqueue(held.packet);
+    }
     held_.pop_back();
   }
   if (!held_.empty()) context_.timers.arm(held_timer_, held_[0].until);

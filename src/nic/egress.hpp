@@ -98,7 +98,7 @@ class Egress {
   // The packet joins its queue after tx_delay, and not before `not_before`.
   void send(const Outbound& packet, VirtualTime not_before = kTimeZero);
 
-  // For a packet whose time is yet to come. The NIC's Outlet hears of it when it joins its queue.
+  // For a packet whose time is yet to come. The NIC's Outlet hears of it when its tx_delay begins.
   void send_and_announce(const Outbound& packet, VirtualTime not_before);
 
   // For a sender that is going away. Its packets still leave.
@@ -180,7 +180,7 @@ class Egress {
     uint64_t order;
     Outbound packet;
     bool counted;  // in its queue's bytes: a packet that waits for its own time pushes nobody else back
-    bool is_announced;
+    bool is_announcement;  // the packet itself is held too, and for no less long
   };
 
   Backlog& backlog_of(const Sender* sender, uint32_t priority) {
@@ -202,7 +202,8 @@ class Egress {
   void make_common(uint32_t priority, Backlog& backlog);
 
   static bool is_later(const Held& first, const Held& second);
-  void hold(const Outbound& packet, VirtualTime not_before, bool is_announced = false);
+  void hold(const Outbound& packet, VirtualTime not_before);
+  void push_held(const Held& held);
   void release_held(VirtualTime now);
   void enqueue(const Outbound& packet);
   void add_slot();

@@ -104,7 +104,8 @@ def test_paced_datagrams_stand_still_in_a_pause_and_keep_their_pace_after_it(lab
     assert paused[-1] == pytest.approx(plain[-1] + 2 * MS, abs=12_000)
 
 
-def test_a_packet_socket_sees_paced_datagrams_when_they_leave(lab):
+@pytest.mark.parametrize("delay_ns", [0, 5000, 50_000])
+def test_a_packet_socket_sees_paced_datagrams_when_they_leave(lab, delay_ns):
     build(lab, SENDER)
     watch = """
         import socket, struct
@@ -113,9 +114,10 @@ def test_a_packet_socket_sees_paced_datagrams_when_they_leave(lab):
         for _ in range(400):
             print(struct.unpack("qq", tap.recvmsg(1, 99)[1][0][2])[1])"""
     output = lab.run(pair(python(0, watch), program(0, "./node", start="10ms"), program(1, GUEST, "sink"),
-                          stop="30ms"))
-    for (stamp,), arrival in zip(numbers(output, 0), numbers(output, 1), strict=True):
-        assert 0 < arrival[2] - stamp < 10_000
+                          stop="30ms", host={"tx_delay": f"{delay_ns}ns"}))
+    leads = [arrival[2] - stamp
+             for (stamp,), arrival in zip(numbers(output, 0), numbers(output, 1), strict=True)]
+    assert delay_ns < min(leads) and max(leads) < min(delay_ns + 10_000, min(leads) + 1000)
 
 
 @pytest.mark.parametrize("stack", STACKS)
