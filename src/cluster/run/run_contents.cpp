@@ -107,16 +107,20 @@ void RunContents::open(History& history, std::span<ReadableDisk* const> workers,
   inputs_.cut = job.cut;
   model_ = model_of(inputs_, history);
   const auto summary = nlohmann::json::parse(std::ifstream(path_ / "summary.json"), nullptr, false);
+  bool was_complete = false;
   if (summary.is_object()) {
     shown_ = {summary.value("virtual_ns", int64_t{0}), summary.value("status", "") == "running",
               summary.value("status", "") == "aborted" && fs::exists(path_ / "crash/report.txt"),
               summary.value("recoveries", 0U)};
-    if (history.is_complete() && summary.value("status", "") == "complete") {
+    was_complete = history.is_complete() && summary.value("status", "") == "complete";
+    // A resume that was stopped leaves another status, but a time that reaches past the last commit.
+    if (was_complete ||
+        (history.is_complete() && summary.value("wall_s", 0.0) > history.epochs.back().spent.wall_s)) {
       shown_.final_wall_s = summary.value("wall_s", 0.0);
       shown_.final_cpu_s = summary.value("cpu_s", 0.0);
     }
   }
-  may_hold_leftovers_ |= !history.is_complete() || !shown_.final_wall_s;
+  may_hold_leftovers_ |= !was_complete;
   const bool is_over = history.is_complete() && job.repeats.empty();
   if (!is_over && model_ != kModel && !shown_.is_covered_by(history))
     throw Resumer::Lacking("{}", explain_changed_model(job.output, model_,

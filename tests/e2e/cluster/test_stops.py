@@ -45,7 +45,7 @@ def test_a_resumed_run_stops_before_it_has_written_all_old_epochs_again(lab, is_
         while_alive(output, lambda: rows() >= 30)
         output.process.terminate()
     output.process.wait(PATIENCE_S)
-    epochs = rows()
+    epochs, first = rows(), output.summary
     table.unlink()
     shutil.rmtree(output.path / "hosts")
 
@@ -61,3 +61,4 @@ def test_a_resumed_run_stops_before_it_has_written_all_old_epochs_again(lab, is_
     slowlight("resume", output.path, "--threads", 2)
     slowlight("verify", output.path)
     assert output.digest == expected.digest and output.host_files() == expected.host_files()
+    assert not is_complete or all(output.summary[key] == first[key] for key in ("wall_s", "cpu_s"))
