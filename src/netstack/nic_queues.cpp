@@ -43,13 +43,23 @@ Verdict NicQueues::receive(const Inbound& packet, uint32_t index) {
     if (queue->socket.interface != kEthernetIndex + static_cast<int>(index) ||
         (type != EthernetHeader::kEverything && type != ether_type_of(packet.ip())))
       continue;
-    if (queue->group ? offer_to_group(*queue, packet) : queue->take(packet)) {
+    if (queue->group ? offer_to_group(*queue, packet) : offer(*queue, packet)) {
       verdict.reset();
     } else if (verdict) {
       verdict = DropReason::kSocketFull;
     }
   }
   return verdict;
+}
+
+bool NicQueues::offer(NicQueue& queue, const Inbound& packet) {
+  if (queue.is_behind && queue.is_half_empty()) {
+    queue.is_behind = false;
+    ip_.nic().note_caught_up();
+  }
+  const bool is_taken = queue.take(packet);
+  queue.is_behind |= !is_taken;
+  return is_taken;
 }
 
 // Does nothing unless `queue` is the first of its group, so that each group has one turn.
@@ -62,9 +72,10 @@ bool NicQueues::offer_to_group(NicQueue& queue, const Inbound& packet) {
   }
   const size_t count = members_.size(), chosen = flow_hash(ip_.config().seed, packet) % count;
   for (size_t step = 0; queue.group->rolls_over && step < count; ++step) {
-    if (NicQueue* member = members_[(chosen + step) % count]; member->has_room()) return member->take(packet);
+    if (NicQueue* member = members_[(chosen + step) % count]; member->has_room())
+      return offer(*member, packet);
   }
-  return members_[chosen]->take(packet);
+  return offer(*members_[chosen], packet);
 }
 
 }  // namespace slowlight::netstack

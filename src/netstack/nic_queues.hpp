@@ -21,11 +21,13 @@ class NicQueue {
   explicit NicQueue(const DatagramEndpoint& socket) : socket(socket) {}
 
   virtual bool has_room() const = 0;
+  virtual bool is_half_empty() const = 0;
   // False if there was no room, which the queue counts.
   virtual bool take(const Inbound& packet) = 0;
 
   const DatagramEndpoint& socket;  // names the interface and the Ethernet type
   std::optional<Group> group;
+  bool is_behind = false;  // it has overflowed, and not been half empty since
 
  protected:
   ~NicQueue() = default;
@@ -45,6 +47,7 @@ class NicQueues final : public NicDriver {
   Verdict receive(const Inbound& packet, uint32_t index) override;
 
  private:
+  bool offer(NicQueue& queue, const Inbound& packet);
   bool offer_to_group(NicQueue& queue, const Inbound& packet);
 
   Ip& ip_;

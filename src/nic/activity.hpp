@@ -20,8 +20,14 @@ struct Activity {
   bool has_overflowed = false;  // a socket
 };
 
-// From an Activity's first overflow to its last.
+// An Activity's spells of overflow. One lasts from its first to its last before the ring's reader catches up.
 struct Overflows {
+  static constexpr uint32_t kPacketsMin = 256;  // several of a program's largest batches
+
+  Duration total() const { return earlier + (packets_handled >= kPacketsMin ? last - first : Duration{}); }
+
+  Duration earlier{};
+  bool has_ended = false;
   VirtualTime first, last;
   uint32_t packets_before = 0;  // the first, and those that were dropped since
   uint32_t packets_handled = 0;

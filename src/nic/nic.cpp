@@ -49,8 +49,12 @@ Nic::Nic(contract::NicPort& cable, const HostContext& context, HostHooks hooks)
 
 [[gnu::noinline]] void Nic::report_drop(const Arrival& arrival, DropReason reason) {
   if (reason == DropReason::kSocketFull) {
-    if (!std::exchange(activity.has_overflowed, true))
-      overflows_ = {.first = context_.now(), .packets_before = std::max(activity.packets, 1U) - 1};
+    if (!std::exchange(activity.has_overflowed, true)) overflows_ = {.has_ended = true};
+    if (overflows_.has_ended) {
+      overflows_ = {.earlier = overflows_.total(),
+                    .first = context_.now(),
+                    .packets_before = std::max(activity.packets, 1U) - 1};
+    }
     overflows_.last = context_.now();
     overflows_.packets_handled = activity.packets - std::min(++overflows_.packets_before, activity.packets);
   }

@@ -135,6 +135,7 @@ class Nic {
 
   Activity activity;                                         // its reader clears it
   const Overflows& overflows() const { return overflows_; }  // if that has any
+  void note_caught_up() { overflows_.has_ended = true; }     // a ring that had overflowed is half empty
 
  private:
   friend class Egress;

@@ -62,6 +62,7 @@ class Card {
     Ring ring;
     uint32_t buffer_bytes = 0, frame_bytes_max = 0;
     uint32_t vector = 0;
+    bool is_behind = false;  // it has overflowed, and not been half empty since
   };
 
   // What the descriptors ask for a frame.

@@ -41,7 +41,7 @@ Verdict Card::deliver(uint32_t queue_number, uint64_t status, uint32_t hash) {
   using Descriptor = ReceiveDescriptor;
   if (queue_number >= kQueues || !receive_queues_[queue_number].ring.is_enabled)
     return DropReason::kPortClosed;
-  auto& [ring, buffer_bytes, frame_bytes_max, vector] = receive_queues_[queue_number];
+  auto& [ring, buffer_bytes, frame_bytes_max, vector, is_behind] = receive_queues_[queue_number];
   const uint32_t bytes = incoming_.size(), step = std::min(buffer_bytes, kPartBytesMax);
   if (bytes + kCrcBytes > frame_bytes_max) {
     bus_.refuse("DPDK's port: an arrival beyond the MTU that its program has set");
@@ -49,10 +49,13 @@ Verdict Card::deliver(uint32_t queue_number, uint64_t status, uint32_t hash) {
   }
   ++counts_.received;
   const uint32_t tail = register_at(kReceiveTails + queue_number * sizeof(uint32_t));
-  if (tail >= ring.entries || (tail + ring.entries - ring.head) % ring.entries * step < bytes) {
+  const uint32_t room = tail < ring.entries ? (tail + ring.entries - ring.head) % ring.entries : 0;
+  if (room * step < bytes) {
     ++counts_.missed;
+    is_behind = true;
     return DropReason::kSocketFull;
   }
+  if (room > ring.entries / 2 && std::exchange(is_behind, false)) ip_.nic().note_caught_up();
   for (uint32_t done = 0; done < bytes; done += step, ring.head = ring.after(ring.head)) {
     const uint64_t place = ring.address + ring.head * sizeof(Descriptor), part = std::min(step, bytes - done);
     const uint64_t ending = done + part == bytes ? status | Descriptor::kLast : 0;

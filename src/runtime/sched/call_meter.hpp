@@ -72,14 +72,11 @@ class CallMeter {
   const contract::CallTimes& times() const { return times_; }  // up to the last rest
 
  private:
-  static constexpr uint32_t kPacketsOfSaturationMin = 256;  // several of a program's largest batches
+  static constexpr uint32_t kPacketsOfSaturationMin = nic::Overflows::kPacketsMin;
 
   [[gnu::noinline]] Duration time_behind(Duration stretch) const {
-    if (config_.nic_owner != contract::NicOwner::kStack && activity_.bytes[nic::Activity::kReceived] != 0) {
-      const bool is_behind =
-          activity_.has_overflowed && overflows_.packets_handled >= kPacketsOfSaturationMin;
-      return is_behind ? overflows_.last - overflows_.first : Duration{};
-    }
+    if (config_.nic_owner != contract::NicOwner::kStack && activity_.bytes[nic::Activity::kReceived] != 0)
+      return activity_.has_overflowed ? overflows_.total() : Duration{};
     Rate rate{0};
     for (uint32_t index = 0; index < config_.nics; ++index)
       rate.bits_per_second += (activity_.nics >> index & 1) * config_.link_rates[index].bits_per_second;

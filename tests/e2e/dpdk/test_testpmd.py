@@ -175,3 +175,14 @@ def test_a_receiver_is_saturated_only_while_its_cpu_lets_its_ring_overflow(
     row = next(row for row in output.table("counters.csv") if row["node"] == "h4")
     assert (int(row["drops_socket_full"]) > 0) == (is_saturated or bool(faults))
     assert int(row["saturated_ns"]) > 4_000_000 if is_saturated else row["saturated_ns"] == "0"
+
+
+@pytest.mark.parametrize("owner, eal", [("dpdk", ""), ("af_packet", "--vdev=net_af_packet0,iface=eth0")])
+def test_a_receiver_is_not_saturated_between_two_bursts(lab, owner, eal):
+    settings = across_pods(0.03, owner, eal)
+    bursts = [(START_S + 0.002, "start"), (0.002, "stop"), (0.02, "start"), (0.002, "stop"), (0.002, "quit")]
+    settings["programs"][0] = pmd(0, "--forward-mode=txonly --txpkts=64 --tx-ip=198.18.0.1,198.18.0.5",
+                                  bursts, eal=eal)
+    settings["host"]["overrides"] = [{"hosts": 4, "instruction_cost": "500ps"}]
+    row = next(row for row in lab.run(settings).table("counters.csv") if row["node"] == "h4")
+    assert 1_000_000 < int(row["saturated_ns"]) < 5_000_000

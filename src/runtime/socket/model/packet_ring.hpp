@@ -35,6 +35,7 @@ class PacketRing : public RingMemory {
   bool has_room(uint32_t after = 0) const {
     return after < frames() && frame((next_ + after) % frames()).tp_status == TP_STATUS_KERNEL;
   }
+  bool is_half_empty() const { return has_room(frames() / 2); }
   // Returns the frame's room for the packet, which the caller fills; nothing if the reader still has that
   // frame.
   std::optional<std::span<uint8_t>> add(VirtualTime time, const sockaddr_ll& sender,

@@ -252,6 +252,7 @@ class PacketSocket final : public DatagramSocket, private Waiter, private NicQue
   }
 
   bool has_room() const override { return ring_.has_room(); }
+  bool is_half_empty() const override { return ring_.is_half_empty(); }
 
   // Unlike fill_ring() this works at once, so that a packet which finds the ring full counts as dropped.
   bool take(const Inbound& packet) override {
