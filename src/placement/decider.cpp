@@ -313,8 +313,11 @@ std::vector<Laggard> Decider::find_laggards(const Epoch& epoch, const RoundModel
     const double claimed = all[suspects[at]].capacity,
                  spare = outlook.spares.empty() ? claimed : outlook.spares[at];
     RoundModel::Runner& runner = with_spares.runners[suspects[at]];
+    // One that sits out may be a suspect for its pace, and yet have paused only once.
+    const bool is_pause = !epoch.plays(suspects[at]) && spells_[suspects[at]].stalled < 2;
     runner = {.load = runner.load,
               .s_per_load = 1 / (seeks ? spare : std::min(spare, claimed)),
+              .stall_s = is_pause ? runner.stall_s : 0,
               .load_max = runner.load_max,
               .stays = runner.stays};
   }

@@ -169,5 +169,42 @@ TEST_F(Fitness, the_last_worker_leaves_without_success_if_the_output_folder_lack
   EXPECT_THAT(dismissed_, ElementsAre(std::pair(0, false)));
 }
 
+// The second of three machines sits out, and keeps the commits.
+class IdleKeeper : public Fitness {
+ protected:
+  void note_costs(EpochNumber, VirtualTime, VirtualTime, std::span<const EpochCosts> costs) override {
+    if (costs[0].awaited_s[1] > 0) stalls_s_.push_back(costs[0].awaited_s[1]);
+  }
+  void stall(WallDuration time) {
+    late_keepers_ = {1};
+    pass(time);
+    late_keepers_ = {};
+  }
+
+  void on_tick() override { now_ += 100ms; }
+  WallDuration now() const override { return now_; }
+
+  WallDuration now_{};
+  std::vector<float> stalls_s_;  // of the epochs that had any
+};
+
+TEST_F(IdleKeeper, each_wait_for_it_counts_in_one_epoch) {
+  start({.workers = 3}, 3);
+  for (size_t stalls = 1; stalls < 4; ++stalls) {
+    stall(2s);
+    pass(2s);
+    EXPECT_THAT(stalls_s_, testing::AllOf(testing::SizeIs(stalls), testing::Each(testing::Gt(1))));
+  }
+}
+
+TEST_F(IdleKeeper, a_recovery_does_not_wait_for_its_slow_link) {
+  start({.policy = {.checkpoint_interval = 1s}, .workers = 3}, 3);
+  pass(3s);
+  unfetched_ = {1};
+  lose(2);
+  pass(30s);
+  EXPECT_THAT(at_work(), ElementsAre(0)) << log_;
+}
+
 }  // namespace
 }  // namespace slowlight::fitness_test

@@ -12,7 +12,7 @@
 namespace slowlight {
 
 // They do as they are told, in every tenth of a second. Each is known by the number of its machine.
-class ScriptedWorkers : WorkerNetwork, Executor, NoServices {
+class ScriptedWorkers : WorkerNetwork, Executor, protected NoServices {
  protected:
   using Trouble = message::Trouble;
 
@@ -76,6 +76,8 @@ class ScriptedWorkers : WorkerNetwork, Executor, NoServices {
   size_t fewest_ = 1;                     // that can bear the run
   std::set<uint32_t> hung_;               // their disks
   std::set<uint32_t> full_;               // likewise
+  std::set<uint32_t> late_keepers_;       // they store no commit meanwhile
+  std::set<uint32_t> unfetched_;          // they never get their part of a checkpoint
   std::set<uint32_t> uncopied_;           // they reach no holder
   std::set<uint32_t> choked_;             // their further copies never end
   std::map<uint32_t, bool> dismissed_;
@@ -97,10 +99,12 @@ class ScriptedWorkers : WorkerNetwork, Executor, NoServices {
     if (std::holds_alternative<RollCall>(body)) reply(Idle{held_[machine]});
     if (const auto* assign = std::get_if<Assign>(&body); assign && is_present) {
       if (const auto trouble = trouble_of(machine, assign->partition, nullptr)) return reply(*trouble);
+      if (unfetched_.contains(machine)) return;
       reply(Fetched{});
       reply(Ready{});
     }
-    if (const auto* keep = std::get_if<Keep>(&body)) reply(Kept{keep->manifest.epoch});
+    if (const auto* keep = std::get_if<Keep>(&body))
+      late_keepers_.contains(machine) ? send(id, message) : reply(Kept{keep->manifest.epoch});
     if (const auto* list = std::get_if<ListHoldings>(&body)) {
       checks_.push_back(list->checks);
       reply(Holdings{});

@@ -97,6 +97,21 @@ TEST(Decider, a_stall_moves_nothing) {
   }
 }
 
+TEST(Decider, nor_does_one_of_a_slow_machine_that_sits_out) {
+  Imagined run(testbed::machines(3), 2, SyncMode::kCausal);
+  run.outlook.spares = {4};
+  run.outlook.units = 2;
+  run.outlook.move_s = 0.5;
+  run.all[2].robbed = 2;
+  run.run(20);
+  ASSERT_FALSE(run.laggard);
+  run.stalls_s[2] = 10 * run.round_s();
+  run.run(1);
+  EXPECT_FALSE(run.laggard);
+  run.run(1);
+  EXPECT_TRUE(run.laggard);
+}
+
 TEST(Decider, waiting_for_the_pace_is_not_held_against_a_machine_when_another_stalls) {
   Imagined run(4);
   run.outlook.spares = {4};

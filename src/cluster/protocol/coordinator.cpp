@@ -100,6 +100,7 @@ void Coordinator::on_message(WorkerId worker, Message message) {
 void Coordinator::dispatch(WorkerId worker, PartitionId partition, Message& message) {
   CHECK(assignment_.incarnation() == incarnation_);
   RunWorkers::Member& member = workers_.members().at(worker);
+  epochs_.on_heard(partition, std::holds_alternative<message::Kept>(message.body));
   if (const auto* heartbeat = std::get_if<message::Heartbeat>(&message.body)) {
     member.activity = heartbeat->activity;
     if (heartbeat->activity == Activity::kWaiting && workers_.is_deadlocked()) {
@@ -307,7 +308,7 @@ void Coordinator::on_settled(bool replay, const std::optional<Checkpoint>& check
   if (checkpoint) checkpoints_.on_valid(*checkpoint);
   if (!replay) {
     attempts_.on_commit();
-    workers_.on_commit(epochs_.has_committed_full_length());
+    workers_.on_commit(assignment_.team(), epochs_.has_committed_full_length());
     if (epochs_.has_committed_full_length()) moves_.forget_tries();
     if (recoveries_.is_under_way())
       services_.log.notify(recoveries_.on_progress(assignment_.given_out(), assignment_.restore_s()));

@@ -78,8 +78,8 @@ void Coordinator::vacate(WorkerId worker, const std::string& what) {
   committer_.replace_keepers(workers_.keepers());
 }
 
-// Only a newcomer is blamed, since the others' links have carried the run. It may merely have much to fetch,
-// so each time it is waited for four times as long.
+// Only one that is new to the team is blamed, since the others' links have carried the run. It may merely
+// have much to fetch, so each time it is waited for four times as long.
 void Coordinator::pass_over_slow_newcomers() {
   constexpr double kPatiencePerRestore = 4;
   const RunPolicy& policy = settings_.policy;
@@ -92,7 +92,7 @@ void Coordinator::pass_over_slow_newcomers() {
   for (const PartitionId partition : assignment_.fetching()) {
     const WorkerId worker = *slow.insert(workers_.assigned()[partition]).first;
     const RunWorkers::Member& member = workers_.members().at(worker);
-    if (member.is_proven || waited_s < patience_s * std::pow(4, member.exclusion.count)) return;
+    if (member.has_played || waited_s < patience_s * std::pow(4, member.exclusion.count)) return;
   }
   if (slow.empty()) return;
   std::vector<MachineInfo> others;

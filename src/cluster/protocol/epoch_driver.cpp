@@ -36,6 +36,7 @@ void EpochDriver::on_assigned() {
   told_s_ = 0;
   holdups_.clear();
   awaited_s_.clear();
+  open_waits_s_.clear();
   awaited_ = 0;
 }
 
@@ -68,14 +69,23 @@ void EpochDriver::tick(WallDuration elapsed) {
   // Also while the last epoch runs for which there is room: a disk that is so far behind will hold up the
   // next.
   if (!run_.committer.is_full()) return;
-  if (const auto late = run_.committer.sole_holdup()) awaited_s_[*late] += to_seconds(elapsed);
+  if (const auto late = run_.committer.sole_holdup())
+    (run_.assignment.plays(*late) ? awaited_s_ : open_waits_s_)[*late] += to_seconds(elapsed);
 }
 
 // The team notes for itself whom it waits for.
 void EpochDriver::on_frozen_for(PartitionId silent, WallDuration elapsed) {
   const Assignment& assignment = run_.assignment;
   if (awaited_ > 0 && !assignment.plays(silent) && !finished_[assignment.team().front()])
-    awaited_s_[silent] += to_seconds(elapsed);
+    open_waits_s_[silent] += to_seconds(elapsed);
+  holdups_.erase({pacing::Holdup::kWorkerDisk, silent});  // its disk is not to blame
+}
+
+// Epochs end without one that sits out, so a wait for it may span several. It counts in the one in which it
+// ends, or a single pause would look like a lasting stall.
+void EpochDriver::on_heard(PartitionId partition, bool has_kept) {
+  if (!open_waits_s_.contains(partition) || (!has_kept && run_.committer.sole_holdup() == partition)) return;
+  awaited_s_[partition] += open_waits_s_.extract(partition).mapped();
 }
 
 double EpochDriver::replay_s_until(EpochNumber epoch) const {

@@ -40,6 +40,8 @@ class EpochDriver {
   void hurry_move();
   void tick(WallDuration elapsed);
   void on_frozen_for(PartitionId silent, WallDuration elapsed);
+  // Before each of its messages is acted on. `has_kept`: this one tells that it has stored a commit.
+  void on_heard(PartitionId partition, bool has_kept);
 
   // The workers have finished all that they were told to, and the run is not over.
   bool is_between_epochs() const { return awaited_ == 0 && !is_over_; }
@@ -99,6 +101,7 @@ class EpochDriver {
   pacing::Holdups holdups_;       // since the last epoch finished
   std::map<PartitionId, double>
       awaited_s_;  // likewise: for one worker's records alone, or those that sit out
+  std::map<PartitionId, double> open_waits_s_;  // for one that sits out, and has yet to answer
 
   // The epoch under way.
   size_t awaited_ = 0;

@@ -152,10 +152,11 @@ std::optional<WorkerId> RunWorkers::on_trial(WorkerId id, const std::string& pee
   return has_proven ? found : std::nullopt;
 }
 
-void RunWorkers::on_commit(bool was_full_length) {
+void RunWorkers::on_commit(std::span<const PartitionId> team, bool was_full_length) {
   known_cuts_.clear();
   for (auto& [id, member] : members_) {
     member.is_proven = member.partition.has_value();
+    member.has_played = member.partition && std::ranges::binary_search(team, *member.partition);
     if (!member.partition) continue;
     dropouts_.erase(member.lineage);
     if (!was_full_length || !is_fit(id)) continue;

@@ -53,6 +53,7 @@ class RunWorkers {
     std::optional<WorkerId> probed;           // the anchor that it was last told to reach
     std::set<WorkerId> reached;               // anchors and rivals, since the last outage was found
     bool is_proven = false;                   // it had a partition at the last commit
+    bool has_played = false;                  // and did not sit out
     bool has_failed_to_copy = false;          // the last part of a checkpoint that it was told to
     bool is_too_small = false;  // its memory, under `--workers auto`; it comes after the shunned
     double joined_s = 0, ready_s = 0, finished_s = 0, saved_s = 0, copied_s = 0;  // as in EpochCosts
@@ -121,7 +122,7 @@ class RunWorkers {
   // Which of that worker and its peer, if any, has been given work by a move and has yet to commit some.
   std::optional<WorkerId> on_trial(WorkerId id, const std::string& peer) const;
   // A short epoch proves too little to forgive strikes: it needs less room and memory.
-  void on_commit(bool was_full_length);
+  void on_commit(std::span<const PartitionId> team, bool was_full_length);
 
   // Returns those that have now owed their answer to the roll call for longer than `patience`.
   std::vector<WorkerId> tick(WallDuration elapsed, WallDuration patience);
