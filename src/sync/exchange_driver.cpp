@@ -87,12 +87,12 @@ void ExchangeDriver::finish_round(RunningWindow& window, Engine& engine,
                                   const std::function<void()>& meanwhile) {
   mesh_.needs_attending(false);
   if (plan_.is_causal()) {
-    window.total = exchange_.finish([&] {
+    window.total = exchange_.await_total([&] {
       read_bodies(engine);
       meanwhile();
     });
   } else {
-    read_bodies(engine, [&] { window.total = exchange_.finish(); });
+    read_bodies(engine, [&] { window.total = exchange_.await_total(); });
   }
   send_parked(engine);
   if (plan_.is_causal()) read_bodies(engine);

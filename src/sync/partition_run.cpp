@@ -88,6 +88,11 @@ void PartitionRun::run_on(const EpochOrder& last, const std::function<bool()>& h
   engine_->unpin_caller();
 }
 
+void PartitionRun::rest(const std::function<bool()>& has_order) {
+  carrier_.wait_until([&] { return carrier_.has_sent_prompt_frames() || has_order(); },
+                      transport::Wait::kAlone);
+}
+
 EpochResult PartitionRun::play(const EpochOrder& order, PageStore* pages, bool may_shift) {
   CHECK(!begun_ || (begun_->latest_end == order.latest_end && order.dilation == 0));
   Begun begun = std::exchange(begun_, std::nullopt).value_or(Begun{});

@@ -72,6 +72,10 @@ class PartitionRun {
   // next, and returns once all have the order for that, or have gone as far as they may.
   void run_on(const EpochOrder& last, const std::function<bool()>& has_order);
 
+  // After each epoch has been reported, and any running on: sends what a peer may still lack of the last
+  // round. One that has it all reads nothing before its next order, so that order must not wait for this.
+  void rest(const std::function<bool()>& has_order);
+
   // While it sits out, after each epoch: where that ended, and any shift that followed without this one.
   void follow(VirtualTime end, const placement::Placement* shifted);
 

@@ -134,7 +134,7 @@ void PartitionRun::end_epoch(EpochResult& result, const Shift* shift) {
   }
   reached_ = outcome.end;
   const auto start = plan_.sits_out() ? idle_since_ : costs_->epoch_start();
-  if (!outcome.shifts) return carrier_.send_prompt_frames();
+  if (!outcome.shifts) return;
 
   transport::CompactReader::require(shift != nullptr);
   Luggage own = plan_.sits_out() ? Luggage{} : hand_over(*shift, driver_->gather_bodies());

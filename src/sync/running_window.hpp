@@ -8,6 +8,7 @@ namespace slowlight {
 
 struct RunningWindow : window::Window {
   transport::WallClock::time_point opened_at;
+  transport::WallClock::duration held_time{};     // before that, by the lease or by a full connection
   transport::WallClock::time_point computed_at;   // when the engine had done all that peers wait for
   transport::WallClock::duration overlap_time{};  // for which it went on during the round
   VirtualTime earliest_imported = kNever;         // of the packets that the engine took from peers in it

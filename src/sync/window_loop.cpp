@@ -84,15 +84,16 @@ std::optional<RunningWindow> WindowLoop::open(const pacing::Pacer& pacer, EpochC
   const auto window = synchronizer_.next_window(std::min(gain, pacer.stride()), limit_of_form());
   if (!window) return std::nullopt;
   pace(pacer.window_start(window->floor), costs);
+  const auto due = transport::WallClock::now();
+  carrier_.send_prompt_frames();  // of the last round. Only now is it certain that the peers will read on.
   auto now = transport::WallClock::now();
-  while (!pacer.has_lease(now)) {
+  for (; !pacer.has_lease(now); now = transport::WallClock::now()) {
     carrier_.sleep_until(now + 2ms);
     carrier_.poll();  // throws if the door has closed
-    const auto before = std::exchange(now, transport::WallClock::now());
-    costs.exchange_s += to_seconds(now - before);
   }
+  costs.exchange_s += to_seconds(now - due);
   times_.clock_ns = to_ns(window->cap);
-  return RunningWindow{*window, now};
+  return RunningWindow{*window, now, now - due};
 }
 
 void WindowLoop::note_computed(RunningWindow& window) const {
@@ -126,7 +127,8 @@ void WindowLoop::close(const RunningWindow& window, EpochResult& result) {
         {static_cast<uint32_t>(costs.windows), plan_.self, window.cap, window.own.next});
   ++costs.windows;
   costs.compute_s += to_seconds(window.compute_time());
-  costs.longest_s = std::max(costs.longest_s, to_seconds(transport::WallClock::now() - window.opened_at));
+  const WallDuration took = transport::WallClock::now() - window.opened_at + window.held_time;
+  costs.longest_s = std::max(costs.longest_s, to_seconds(took));
 }
 
 // True if work is left for the round.
@@ -199,7 +201,6 @@ WallDuration WindowLoop::run_on(const pacing::Pacer& pacer, const std::function<
     if (has_run_on_) break;
   }
   driver_.end_windows(engine_);
-  carrier_.send_prompt_frames();
   return transport::WallClock::now() - start;
 }
 

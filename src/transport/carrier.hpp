@@ -74,7 +74,7 @@ class Carrier {
   virtual void allow_spinning() {}
 
   // Whether this partition will go on waiting here until its peers have what it sends. Only then can a
-  // carrier recover from loss by itself. After saying no, send_prompt_frames() before resting.
+  // carrier recover from loss by itself. After saying no, it polls until the prompt frames are sent.
   virtual void keeps_polling(bool /*does*/) {}
 
   // These read and write: what is ready, until `done`, and until a time.
@@ -83,7 +83,7 @@ class Carrier {
   virtual void sleep_until(WallClock::time_point time) = 0;
 
   void send_prompt_frames() {
-    wait_until([this] { return has_sent_prompt_frames(); }, Wait::kAlone);
+    if (!has_sent_prompt_frames()) wait_until([this] { return has_sent_prompt_frames(); }, Wait::kAlone);
   }
 
   // Set before the first poll or wait. Gets each frame's content, one at a time for each peer. It may send.

@@ -68,6 +68,21 @@ def test_a_cut_between_the_team_and_those_that_sit_out_freezes_nothing(stage, ex
     assert stage.assert_promises_held(expected_with(*TWO_PODS))["recoveries"] == 0
 
 
+def test_a_pause_of_one_that_sits_out_is_no_overload(stage, expected_with):
+    """The epochs are long enough for a window to fall due once the clocks are frozen."""
+    _, idle = start_with_a_bench(stage, *PATIENT, "--epoch", "2s")
+    stage.reach()
+    stage.signal(signal.SIGSTOP, idle[-1])
+    stage.wait_for_status(lambda now: now["state"] == "frozen")
+    stage.outage("an idle worker paused", 10, ridden_out=True)
+    stage.signal(signal.SIGCONT, idle[-1])
+    stage.assert_promises_held(expected_with(*TWO_PODS))
+    epochs = list(csv.DictReader((stage.output / "epochs.csv").read_text().splitlines()))
+    struck = max(epochs, key=lambda epoch: float(epoch["wall_s"]))
+    targets = [float(epoch["dilation_target"]) for epoch in epochs[int(struck["epoch"]):][:3]]
+    assert len(targets) > 1 and max(targets) < float(struck["dilation"]) / 2
+
+
 @pytest.mark.parametrize("verdict", ["drop", "reject"])
 def test_a_worker_that_only_status_cannot_reach_freezes_nothing(stage, verdict):
     stage.run(3, *PATIENT, "--set", "dilation=10000")

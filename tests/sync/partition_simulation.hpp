@@ -169,17 +169,21 @@ class Simulation {
       if (placement.partitions > 1 && shifts_.below(3) == 0)
         shift = {place(placement.partitions, shifts_), [] { return nullptr; }, to_ns(now_) % 2 == 0};
       if (shift) shift->placement.cut = placement.cut;
+      size_t at_work = runs.size();  // the next order comes only once all have stopped
       network.run(
           [&](PartitionId id) {
             if (uint32_t windows = id % 3; !was_late)
               runs[id]->run_on(last, [&] { return windows == 0 || --windows == 0; });
             if (runs[id]->plan().sits_out() &&
                 (!shift || !std::ranges::binary_search(shift->placement.team(), id)))
-              return;
+              return void(--at_work);
             results[id] = runs[id]->run_epoch(order, stores[id], shift ? &*shift : nullptr);
-            if (!is_late) return;
-            if (!runs[id]->plan().sits_out()) bound = runs[id]->plan().skew_bound;  // after a shift
-            runs[id]->run_on(order, [] { return false; });
+            if (is_late) {
+              if (!runs[id]->plan().sits_out()) bound = runs[id]->plan().skew_bound;  // after a shift
+              runs[id]->run_on(order, [] { return false; });
+            }
+            --at_work;
+            runs[id]->rest([&] { return at_work == 0; });
           },
           check);
       const EpochCosts costs = results[first].costs;

@@ -151,6 +151,7 @@ SimulatedNetwork::SimulatedNetwork(uint32_t machines, uint64_t seed, Bug bug)
     filter_.from = other.below(2) * other.below(2000);
     filter_.lasts = std::chrono::milliseconds(100 << other.below(10));
   }
+  if (Random(mix(seed, 2)).below(3) == 0) connection_bytes_ = 0;
   for (PartitionId id = 0; id < machines; ++id)
     machines_.push_back(std::make_unique<Machine>(*this, id, machines));
 }
@@ -167,7 +168,7 @@ void SimulatedNetwork::fill(PartitionId from, PartitionId to) {
   Connection& connection = connections_[from][to];
   for (; !connection.unsent.empty(); connection.unsent.pop_front()) {
     Segment& segment = connection.unsent.front();
-    if (connection.taken_bytes + segment.bytes > connection_bytes_) {
+    if (connection.taken_bytes > 0 && connection.taken_bytes + segment.bytes > connection_bytes_) {
       ++record_.full_connections;
       return;
     }

@@ -86,7 +86,8 @@ class SimulatedNetwork {
 
   Random random_;
   Bug bug_;
-  size_t connection_bytes_, bytes_per_us_;
+  size_t connection_bytes_;  // that may be unread, or else one segment
+  size_t bytes_per_us_;
   uint64_t loss_percent_;
   size_t datagram_room_bytes_, datagram_bytes_;
   std::vector<std::unique_ptr<Machine>> machines_;

@@ -166,12 +166,15 @@ void PartitionSession::run_epoch(const EpochOrder& order, PageStore* pages,
         if (result->ending != Ending::kNone) run_->hosts().dismiss();  // beside the last commit
       },
       done);
-  const uint64_t orders = ++orders_;
-  if (!order.next_end) return;
-  on_run([this, order, orders] { run_->run_on(order, [&] { return orders_ > orders; }); },
-         [done = std::move(done)](const std::exception_ptr& error) {
-           if (error) done(error);
-         });
+  const auto await_order = [this, order, orders = ++orders_] {
+    const auto has_order = [&] { return orders_ > orders; };
+    run_->run_on(order, has_order);
+    rests_after_ = orders;
+    run_->rest(has_order);
+  };
+  on_run(await_order, [done = std::move(done)](const std::exception_ptr& error) {
+    if (error) done(error);
+  });
 }
 
 void PartitionSession::sit_out(VirtualTime end, std::optional<placement::Placement> shifted, Done done) {
@@ -205,9 +208,10 @@ NetworkExtent PartitionSession::extent() const {
 
 std::pair<Activity, uint64_t> PartitionSession::activity() const {
   const bool waiting = links_->door().is_waiting() && !links_->is_dialing();
-  return {resting_  ? Activity::kResting
-          : waiting ? Activity::kWaiting
-                    : Activity::kWorking,
+  const bool sends_only = jobs_ == 1 && orders_ > 0 && rests_after_ == orders_;
+  return {resting_ || sends_only ? Activity::kResting
+          : waiting              ? Activity::kWaiting
+                                 : Activity::kWorking,
           links_->door().waits()};
 }
 

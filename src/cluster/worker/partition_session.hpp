@@ -73,6 +73,7 @@ class PartitionSession final : public Session {
   size_t jobs_ = 0;  // on the thread
   bool resting_ = false, has_told_failure_ = false;
   std::atomic<uint64_t> orders_ = 0;
+  std::atomic<uint64_t> rests_after_ = 0;      // so many of them, once it has nothing left to do but send
   std::optional<placement::Placement> shift_;  // after the next epoch
 
   std::mutex mutex_;  // guards the next two, and the setting of closed_

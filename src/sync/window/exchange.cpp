@@ -205,7 +205,7 @@ void Exchange::post(const Share& share, VirtualTime bodies_due, const Spread& sp
   for (size_t i = 0; i < count; ++i) flush(i);
 }
 
-Share Exchange::finish(const std::function<void()>& meanwhile) {
+Share Exchange::await_total(const std::function<void()>& meanwhile) {
   const auto start = begin_awaiting();
   std::optional<Share> total;
   std::vector<PartitionId> missed;
@@ -216,7 +216,7 @@ Share Exchange::finish(const std::function<void()>& meanwhile) {
       missed = reduction_.stragglers();
       for (const PartitionId peer : missed) mesh_.carrier().miss(peer, reduction_.leader());
     }
-    return total && mesh_.has_read_all() && mesh_.carrier().has_sent_prompt_frames();
+    return total && mesh_.has_read_all();
   };
   mesh_.carrier().wait_until(
       [&] {

@@ -49,8 +49,16 @@ class Exchange {
   // Several frames are sealed and sent through `spread`, if there is one.
   void post(const Share& share, VirtualTime bodies_due = kTimeZero, const Spread& spread = {});
 
-  // Calls `meanwhile` before each look for more frames. It must not read the mesh.
-  Share finish(const std::function<void()>& meanwhile = {});
+  // Calls `meanwhile` before each look for more frames. It must not read the mesh. Prompt frames may be left
+  // unsent: a peer that has had them by another way may come to rest, and read no more.
+  Share await_total(const std::function<void()>& meanwhile = {});
+
+  // The same, and sends those.
+  Share finish() {
+    const Share total = await_total();
+    mesh_.carrier().send_prompt_frames();
+    return total;
+  }
 
   // The window whose round has just finished took so long, from its start.
   void on_window(WallDuration took) {
