@@ -103,6 +103,15 @@ void SocketCarrier::send(PartitionId to, Frame frame) {
   if (paths_.send(to, std::move(frame), unsent_bytes(to) > 0)) ++frames_sent;
 }
 
+// Loopback holds nothing up. There the peer has only lost its core between two of its sends.
+void SocketCarrier::miss(PartitionId peer, PartitionId third) {
+  std::unique_lock lock(peers_[peer].sending);
+  const Connection* connection = peers_[peer].connection;
+  if (connection == nullptr || connection->link.stream->path().first.address().is_loopback()) return;
+  lock.unlock();
+  paths_.miss(peer, third);
+}
+
 void SocketCarrier::send_datagrams(PartitionId to, std::span<const Bytes> datagrams) {
   std::unique_lock lock(peers_[to].sending);
   const std::optional<DatagramSocket::Address> address = peers_[to].address;

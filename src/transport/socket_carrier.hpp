@@ -25,7 +25,7 @@ class SocketCarrier final : public Carrier {
     door_.depend_on({peers.begin(), peers.end()});
   }
   void send(PartitionId to, Frame frame) override;
-  void miss(PartitionId peer, PartitionId third) override { paths_.miss(peer, third); }
+  void miss(PartitionId peer, PartitionId third) override;
   Bytes spare(PartitionId to, size_t bytes) override;
   size_t unsent_bytes(PartitionId to) const override { return peers_[to].unsent_bytes; }
   bool has_sent_prompt_frames() const override { return prompt_frames_unsent_ == 0; }
