@@ -12,13 +12,20 @@ pytestmark = needs_root
 MAGIC = b"\x28\xb5\x2f\xfd"
 
 
+def layers_of(data):
+    """A frame can hold another, which is whole only once the outer one is unpacked."""
+    yield data
+    while MAGIC in data:
+        frame = zstandard.ZstdDecompressor().decompressobj()
+        yield from layers_of(frame.decompress(data[data.index(MAGIC):]))
+        data = frame.unused_data
+
+
 def what_others_see(folder):
     found = subprocess.run(["find", folder], capture_output=True, **as_user(NOBODY)).stdout
     texts = [found]
     for path in found.splitlines():
-        texts.append(subprocess.run(["cat", path], capture_output=True, **as_user(NOBODY)).stdout)
-        for frame in texts[-1].split(MAGIC)[1:]:
-            texts.append(zstandard.ZstdDecompressor().decompressobj().decompress(MAGIC + frame))
+        texts += layers_of(subprocess.run(["cat", path], capture_output=True, **as_user(NOBODY)).stdout)
     return b"".join(texts)
 
 
