@@ -7,3 +7,6 @@
 - **Fix:** A window's round ends with its total. Its frames are waited for when the next window opens, which all peers open too. After the last, the worker reports first, and then sends until it is done or has its next order. Meanwhile it counts as resting.
 - **Test:** `tests/sync/partition_run_test.cpp` and `long_strides_test.cpp`. In a third of their networks a connection now takes only one unread segment.
 - **Cost:** If a connection is full at an epoch's end, the peer may get its last message only after the sender has closed the epoch.
+
+**What remains.** Rounds outside windows still wait for their prompt frames, as they always have. With `SLOWLIGHT_SEEDS=150`, seed 99 of `form_keeper_test.cpp` stops so in the last round of `Exchange::tune`, at start-up.
+The likely remedy is the same: leave the last round before a report to `rest()`.
