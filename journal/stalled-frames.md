@@ -40,7 +40,7 @@ Sending frames of up to 63 kB as datagrams (1d8f72a2) left about one stall in an
 So `Detours` now keeps the last 256 kB for each peer, whichever way they went, and the limit of datagrams is as it was. It keeps nothing until a frame has first been late.
 A sender may also have lost its core between two of its sends. On a crowded machine the copies that this drew made fresh payloads cross more than once, and a test failed. So nothing is missed over loopback.
 
-**Stalls still came for about 200 windows after each shift.** A new team held a new contest of shapes, and the trees and grids that it tried were slower, and unguarded. That cost about 5 s a shift, against 1.3 for the shift itself.
+**Stalls still came for about 200 windows after each shift.** A new team held a new contest of shapes, and the trees and grids that it tried were slower, and unguarded. That cost 3 to 7 s a shift, against 1.3 for the shift itself.
 Now all to all, once it has won, is left in peace for 1,500 windows after a shift or a restore. In the next run only one epoch after a shift was slow. The laboratory build had forced the shape, and so had hidden this.
 
 ## What is left
