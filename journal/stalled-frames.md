@@ -46,4 +46,5 @@ Now all to all, once it has won, is left in peace for 1,500 windows after a shif
 ## What is left
 
 Fresh payloads put more on their way than is kept, and would only fill their links further. Shifts and the rounds between epochs keep nothing. So those still meet these stalls.
+The copies cost fresh payloads nothing that shows: 1.5 ms of the reference on 16 machines took 14.7, 11.9 and 12.3 s, for be98bc9b's 13.2, 12.8 and 16.0, and both sent 20 GB.
 Nor is a frame missed that goes outside the schedule of a grid or a tree, since its receiver knows only how many such are due.
