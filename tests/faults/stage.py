@@ -129,8 +129,10 @@ class Stage:
         if seed % 2:
             self.env["SLOWLIGHT_TEST_WITHOUT"] = "list_files"
 
-    def run(self, workers, *options):
+    def run(self, workers, *options, rebalances=False):
+        """All play, unless it `rebalances`. On a crowded machine one might sit out, and miss its fault."""
         self.boot(*range(workers))
+        options += () if rebalances else ("--no-rebalance",)
         self._coordinate(workers, "run", *EXPERIMENT, *PACED, "-o", self.output, *options)
 
     def stand_by(self, name, folder=None, *options, wrapper=()):

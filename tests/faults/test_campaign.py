@@ -225,7 +225,7 @@ def test_a_worker_with_a_wrong_token_gets_nothing(stage, expected):
 
 
 def test_a_slow_machine_raises_the_dilation_and_is_no_failure(stage, expected):
-    stage.run(4, "--set", "dilation=300")
+    stage.run(4, "--set", "dilation=300", rebalances=True)
     stage.reach()
     for _ in range(100):
         stage.signal(signal.SIGSTOP, 2)

@@ -51,7 +51,7 @@ def test_a_worker_whose_disk_hangs_is_left_out_and_returns(stage, expected):
 @pytest.mark.parametrize("name", [1, "head"])
 def test_a_disk_that_stalls_again_and_again_is_no_failure(stage, expected, name):
     disk = stage.real_disk(name)
-    stage.run(3, *TIMEOUT, *SLOW)
+    stage.run(3, *TIMEOUT, *SLOW, rebalances=True)
     for _ in range(3):
         stage.reach(0.5)
         disk.freeze()
@@ -288,7 +288,7 @@ def test_results_are_damaged_during_the_run_and_then(stage, expected, then):
 
 
 def test_results_are_damaged_after_the_end(stage, expected):
-    stage.run(2, "--set", "dilation=auto")
+    stage.run(2, "--set", "dilation=auto", rebalances=True)
     assert stage.exit_status() == 0
     flip_a_bit(stage.output / "hosts" / "h5" / "completions.csv")
     assert stage.verify() == 1

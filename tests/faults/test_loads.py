@@ -153,7 +153,7 @@ def test_a_fault_strikes_while_work_moves_off_a_slow_machine(stage, expected_wit
     core = max(os.sched_getaffinity(0))
     stage.threads, stage.cores = {0: 6}, {0: [core]}
     stage.rhythm = "--epoch", "1s", "--checkpoint-every", "400ms"
-    stage.run(3, *longer, *PATIENT, "--set", "dilation=auto")
+    stage.run(3, *longer, *PATIENT, "--set", "dilation=auto", rebalances=True)
     stage.reach()
     hog = stage.hog(core)
     yielding = min(os.nice(0) + 10, 19)  # the tests may have been started under nice
@@ -178,7 +178,7 @@ def test_threads_lose_their_cores_and_guests_are_stopped_and_killed(stage, expec
     cores = sorted(os.sched_getaffinity(0))[-3:]
     stage.threads, stage.cores = {0: 3, 1: 3}, {0: cores}
     # Otherwise all hosts may shift away from the worker that is struck, and leave the signals no victim.
-    stage.run(2, *LOADS[load], *PATIENT, "--no-rebalance")
+    stage.run(2, *LOADS[load], *PATIENT)
     for ms in 0.5, 1.5, 2.5:
         stage.reach(ms)
         hog = stage.hog(draw.choice(cores))

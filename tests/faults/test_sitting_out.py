@@ -15,7 +15,7 @@ SLOW = "--set", "dilation=3000"
 def start_with_a_bench(stage, *options):
     """Two pods need two of the four machines. Returns the names of those that play, and of the others."""
     stage.wrapper = OWN_NAME
-    stage.run(4, *TWO_PODS, *SLOW, *options)
+    stage.run(4, *TWO_PODS, *SLOW, *options, rebalances=True)
     stage.reach(0.3)
     rows = csv.DictReader((stage.output / "partitions.csv").read_text().splitlines())
     playing = {int(row["partition"]) for row in rows if row["epoch"] == "0" and row["windows"] != "0"}
@@ -96,7 +96,7 @@ def test_a_worker_that_only_status_cannot_reach_freezes_nothing(stage, verdict):
 
 
 def test_a_recovery_does_not_wait_for_a_spare_with_a_slow_link(stage, expected):
-    stage.run(2, *TIMEOUT, *SLOW)
+    stage.run(2, *TIMEOUT, *SLOW, rebalances=True)
     stage.reach(0.5)
     stage.boot(2)
     stage.shell("switch", "tc qdisc add dev port4 root tbf rate 1mbit burst 16k latency 100ms")
