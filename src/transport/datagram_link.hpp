@@ -5,6 +5,9 @@
 // three, from which it rebuilds any one of them. What is lost all the same is sent again, when the receiver
 // names it or the sender has waited unusually long. Acknowledgements ride on the frames that go the other
 // way.
+//
+// A network that loses nothing may still hold up one flow for a third of a second, while the same machines'
+// other flows pass. So a frame that is known to be late goes again by the stream (journal/stalled-frames.md).
 #pragma once
 
 #include <algorithm>
@@ -83,6 +86,15 @@ class DatagramLink {
   // Gives up on the frames that are not acknowledged. With `distrust`, also on the path for a while.
   std::deque<Frame> take_back(bool distrust);
 
+  // Tells the peer that the awaited frame is late.
+  void miss() { send_header(kMissing | kLate); }
+
+  // The peer has said so, and nothing suggests a loss.
+  bool is_late() const { return is_late_; }
+
+  // Gives up on the frames that are not acknowledged, and on the path until a new datagram has passed it.
+  std::deque<Frame> step_aside();
+
   // The memory of a frame that has arrived, if there is one.
   std::optional<Bytes> spare();
 
@@ -93,6 +105,7 @@ class DatagramLink {
     kAnswer = 1,   // at once
     kMissing = 2,  // the awaited frame is lost
     kLossy = 4,    // add parity
+    kLate = 8,     // it may only be held up
   };
   struct Header {
     uint64_t heard = 0;    // the highest number of a datagram that has come
@@ -133,7 +146,7 @@ class DatagramLink {
   uint64_t oldest_ = 0;  // the number of the first
   size_t unacknowledged_bytes_ = 0;
   std::vector<Bytes> spares_;
-  bool adds_parity_ = false;
+  bool adds_parity_ = false, is_late_ = false;
 
   // The path is trusted once the peer has heard this datagram or a later one.
   bool is_trusted_ = false;

@@ -87,6 +87,7 @@ void DualPath::on_datagram(std::span<char> datagram, const std::function<void(Pa
   try {
     Bytes storage;
     const std::optional<ByteView> frame = peer.link->receive(bytes, storage);
+    if (peer.link->is_late()) send_again(from, peer.link->step_aside());
     lock.unlock();
     if (frame) read_frame(from, *frame);
   } catch (const WireError& error) {
@@ -100,6 +101,11 @@ void DualPath::read_frame(PartitionId from, ByteView frame) {
                              [&](ByteView content) { ways_.deliver(from, content); });
 }
 
+void DualPath::miss(PartitionId from) {
+  const std::lock_guard lock(peers_[from].mutex);
+  if (peers_[from].link) peers_[from].link->miss();
+}
+
 void DualPath::repair(Suspects suspects) {
   for (PartitionId id = 0; id < peers_.size(); ++id) {
     if (!awaits_answer_[id]) continue;
@@ -109,14 +115,16 @@ void DualPath::repair(Suspects suspects) {
   }
 }
 
-// As prompt frames, so that the next round sees to it that they leave.
 void DualPath::hand_over(bool distrust) {
   for (PartitionId id = 0; id < peers_.size(); ++id) {
     const std::lock_guard lock(peers_[id].mutex);
-    if (!peers_[id].link) continue;
-    for (Frame& frame : peers_[id].link->take_back(distrust))
-      ways_.stream(id, {std::move(frame.bytes), true});
+    if (peers_[id].link) send_again(id, peers_[id].link->take_back(distrust));
   }
+}
+
+// As prompt frames, so that the next round sees to it that they leave.
+void DualPath::send_again(PartitionId to, std::deque<Frame> frames) {
+  for (Frame& frame : frames) ways_.stream(to, {std::move(frame.bytes), true});
 }
 
 }  // namespace slowlight::transport

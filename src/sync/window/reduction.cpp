@@ -55,9 +55,10 @@ void Reduction::post(const Schedule& schedule, const Share& share) {
   advance(number);
 }
 
-void Reduction::receive(const Notice& notice, bool is_awaited) {
+void Reduction::receive(PartitionId from, const Notice& notice, bool is_awaited) {
   transport::CompactReader::require(notice.round - finished_ < rounds_.size() && notice.last < partitions_);
   Round& current = round(notice.round);
+  current.has_begun = true;
   if (is_awaited && current.schedule != nullptr &&
       std::min<size_t>(notice.step, current.schedule->steps.size()) == current.step)
     last_ = notice.last;
@@ -67,6 +68,7 @@ void Reduction::receive(const Notice& notice, bool is_awaited) {
   }
   transport::CompactReader::require(notice.step < kStepsMax);
   ++current.heard[notice.step];
+  current.senders[notice.step] ^= from;
   current.share.merge(notice.share);
   for (const auto& [partition, count] : notice.marks) {
     transport::CompactReader::require(partition < partitions_);
@@ -94,6 +96,19 @@ void Reduction::advance(uint32_t number) {
   while (current.step < steps.size() && current.heard[current.step] == steps[current.step].from.size()) {
     if (++current.step < steps.size()) send_step(number);
   }
+}
+
+std::optional<PartitionId> Reduction::straggler() const {
+  const Round& current = rounds_[finished_ % rounds_.size()];
+  if (!rounds_[(finished_ + 1) % rounds_.size()].has_begun || current.schedule == nullptr ||
+      current.step == current.schedule->steps.size())
+    return std::nullopt;
+  const std::vector<PartitionId>& from = current.schedule->steps[current.step].from;
+  if (current.heard[current.step] + 1 != from.size()) return std::nullopt;
+  uint32_t peer = current.senders[current.step];
+  for (const PartitionId sender : from) peer ^= sender;
+  transport::CompactReader::require(peer < partitions_);
+  return PartitionId(peer);
 }
 
 std::optional<Share> Reduction::finish() {

@@ -48,7 +48,7 @@ class Reduction {
 
   // Throws WireError if the notice cannot be of this run.
   // `is_awaited` is false if it may have lain here unread, and so has held nobody up.
-  void receive(const Notice& notice, bool is_awaited = false);
+  void receive(PartitionId from, const Notice& notice, bool is_awaited = false);
 
   // What to send now, in order and after all data written so far. Look after each call above.
   std::vector<Message> take_messages() { return std::exchange(messages_, {}); }
@@ -58,6 +58,10 @@ class Reduction {
 
   // Whom that round waited for last, traced back through those that passed its share on. It may be this one.
   PartitionId last() const { return last_; }
+
+  // If a peer has gone on to the next round, and so all have posted this one: the only peer that is still
+  // awaited in its step, if there is just one. Where more are, the delay is more likely this machine's own.
+  std::optional<PartitionId> straggler() const;
 
   uint32_t unfinished() const { return posted_ - finished_; }
 
@@ -69,6 +73,8 @@ class Reduction {
     Share share;
     size_t step = 0;  // the first that has not been heard out
     std::array<uint32_t, kStepsMax> heard{};
+    std::array<uint32_t, kStepsMax> senders{};  // of those, by exclusive or
+    bool has_begun = false;                     // on some peer
     std::vector<uint32_t> marks_due;  // by partition: counts that have come this far
     uint32_t marks_seen = 0;
   };
