@@ -7,7 +7,7 @@
 namespace slowlight::transport {
 namespace {
 
-// Without losses, a stream sends a larger frame more cheaply.
+// Without losses, a stream sends a larger frame more cheaply, unless that fits one datagram.
 constexpr size_t kLosslessBytesMax = 24 << 10, kLossyBytesMax = 128 << 10;
 
 constexpr size_t kPaddingBytesMax = 9000;  // only loopback has longer packets
@@ -39,8 +39,9 @@ size_t DatagramLink::pieces_of(const Frame& frame) const {
 
 bool DatagramLink::try_send(Frame& frame) {
   const size_t before = unacknowledged_bytes_, after = before + frame.bytes.size();
-  if (!is_trusted_ || after > room_bytes_ || pieces_of(frame) > kPiecesMax ||
-      frame.bytes.size() > (adds_parity_ ? kLossyBytesMax : kLosslessBytesMax))
+  const size_t pieces = pieces_of(frame);
+  if (!is_trusted_ || after > room_bytes_ || pieces > kPiecesMax ||
+      (pieces > 1 && frame.bytes.size() > (adds_parity_ ? kLossyBytesMax : kLosslessBytesMax)))
     return false;
   unacknowledged_bytes_ = after;
   unacknowledged_.push_back(std::move(frame));
@@ -73,6 +74,12 @@ std::deque<Frame> DatagramLink::take_back(bool distrust) {
   }
   unacknowledged_bytes_ = 0;
   return std::exchange(unacknowledged_, {});
+}
+
+void DatagramLink::copy_late_frames(const std::function<void(Frame)>& take) {
+  if (late_ < oldest_) return;
+  for (copied_until_ = std::max(copied_until_, oldest_); copied_until_ < oldest_ + unacknowledged_.size();)
+    take(unacknowledged_[copied_until_++ - oldest_]);
 }
 
 std::optional<Bytes> DatagramLink::spare() {
@@ -145,8 +152,9 @@ void DatagramLink::hear(const Header& header) {
     bytes.clear();
     if (spares_.size() < kSparesMax) spares_.push_back(std::move(bytes));
   }
-  if ((header.flags & kMissing) != 0 && oldest_ == header.awaited && !unacknowledged_.empty())
-    send_frame(oldest_, kAnswer);
+  if ((header.flags & kMissing) == 0 || oldest_ != header.awaited || unacknowledged_.empty()) return;
+  if ((header.flags & kLate) != 0) late_ = oldest_;
+  if ((header.flags & kLate) == 0 || adds_parity_) send_frame(oldest_, kAnswer);
 }
 
 std::optional<ByteView> DatagramLink::receive(ByteView datagram, Bytes& storage) {

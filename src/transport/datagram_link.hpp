@@ -5,6 +5,9 @@
 // three, from which it rebuilds any one of them. What is lost all the same is sent again, when the receiver
 // names it or the sender has waited unusually long. Acknowledgements ride on the frames that go the other
 // way.
+//
+// A network that loses nothing may still hold up one flow for a third of a second, while the same machines'
+// other flows pass. So a frame that is known to be late goes again by the stream (journal/stalled-frames.md).
 #pragma once
 
 #include <algorithm>
@@ -83,6 +86,13 @@ class DatagramLink {
   // Gives up on the frames that are not acknowledged. With `distrust`, also on the path for a while.
   std::deque<Frame> take_back(bool distrust);
 
+  // Tells the peer that the awaited frame is late.
+  void miss() { send_header(kMissing | kLate); }
+
+  // From when the peer has said so until that frame is acknowledged, the stream carries a copy of every
+  // frame. This hands over those that it has yet to carry.
+  void copy_late_frames(const std::function<void(Frame)>& take);
+
   // The memory of a frame that has arrived, if there is one.
   std::optional<Bytes> spare();
 
@@ -93,6 +103,7 @@ class DatagramLink {
     kAnswer = 1,   // at once
     kMissing = 2,  // the awaited frame is lost
     kLossy = 4,    // add parity
+    kLate = 8,     // it may only be held up
   };
   struct Header {
     uint64_t heard = 0;    // the highest number of a datagram that has come
@@ -133,6 +144,8 @@ class DatagramLink {
   uint64_t oldest_ = 0;  // the number of the first
   size_t unacknowledged_bytes_ = 0;
   std::vector<Bytes> spares_;
+  std::optional<uint64_t> late_;  // the last frame that the peer has missed
+  uint64_t copied_until_ = 0;
   bool adds_parity_ = false;
 
   // The path is trusted once the peer has heard this datagram or a later one.

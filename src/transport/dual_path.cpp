@@ -44,6 +44,7 @@ bool DualPath::send(PartitionId to, Frame frame, bool unsent) {
     offer(to);
     if (peer.link && !unsent && peer.link->try_send(frame)) {
       awaits_answer_[to].store(true, std::memory_order_relaxed);
+      copy_late_frames(to);
       return true;
     }
     if (peer.link) peer.link->try_path();
@@ -87,6 +88,7 @@ void DualPath::on_datagram(std::span<char> datagram, const std::function<void(Pa
   try {
     Bytes storage;
     const std::optional<ByteView> frame = peer.link->receive(bytes, storage);
+    copy_late_frames(from);
     lock.unlock();
     if (frame) read_frame(from, *frame);
   } catch (const WireError& error) {
@@ -100,6 +102,11 @@ void DualPath::read_frame(PartitionId from, ByteView frame) {
                              [&](ByteView content) { ways_.deliver(from, content); });
 }
 
+void DualPath::miss(PartitionId from) {
+  const std::lock_guard lock(peers_[from].mutex);
+  if (peers_[from].link) peers_[from].link->miss();
+}
+
 void DualPath::repair(Suspects suspects) {
   for (PartitionId id = 0; id < peers_.size(); ++id) {
     if (!awaits_answer_[id]) continue;
@@ -109,14 +116,19 @@ void DualPath::repair(Suspects suspects) {
   }
 }
 
-// As prompt frames, so that the next round sees to it that they leave.
 void DualPath::hand_over(bool distrust) {
   for (PartitionId id = 0; id < peers_.size(); ++id) {
     const std::lock_guard lock(peers_[id].mutex);
     if (!peers_[id].link) continue;
-    for (Frame& frame : peers_[id].link->take_back(distrust))
-      ways_.stream(id, {std::move(frame.bytes), true});
+    for (Frame& frame : peers_[id].link->take_back(distrust)) send_again(id, std::move(frame));
   }
 }
+
+void DualPath::copy_late_frames(PartitionId to) {
+  peers_[to].link->copy_late_frames([this, to](Frame frame) { send_again(to, std::move(frame)); });
+}
+
+// As a prompt frame, so that the next round sees to it that it leaves.
+void DualPath::send_again(PartitionId to, Frame frame) { ways_.stream(to, {std::move(frame.bytes), true}); }
 
 }  // namespace slowlight::transport

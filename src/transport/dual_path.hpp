@@ -3,8 +3,8 @@
 //
 // Datagrams cost less and survive loss better, so the frames of windows go that way (datagram_link.hpp). The
 // stream does all else: it carries the keys and large frames, it serves where datagrams do not get through,
-// and it takes over whatever stays unacknowledged. So only streams need congestion control, or watching for a
-// cut.
+// and it takes over whatever is late or stays unacknowledged. So only streams need congestion control, or
+// watching for a cut.
 #pragma once
 
 #include <memory>
@@ -46,6 +46,9 @@ class DualPath {
   // Ignores a datagram unless a peer sent it, and otherwise first tells `is_from` which. Throws PeerLost.
   void on_datagram(std::span<char> datagram, const std::function<void(PartitionId)>& is_from);
 
+  // See Carrier::miss().
+  void miss(PartitionId from);
+
   // For a wait that lasts unusually long, and for one that lasts so long that the streams should take over.
   void repair(Suspects suspects);
   void fall_back() { hand_over(/*distrust=*/true); }
@@ -63,6 +66,8 @@ class DualPath {
 
   void offer(PartitionId to);
   void hand_over(bool distrust);
+  void send_again(PartitionId to, Frame frame);
+  void copy_late_frames(PartitionId to);
   void read_frame(PartitionId from, ByteView frame);
 
   PartitionId self_;

@@ -331,7 +331,7 @@ TEST(Notice, damaged_records_are_refused_or_stay_in_bounds) {
   fuzz(valid, [&](transport::CompactReader& in) {
     window::Reduction reduction(0, 3);
     reduction.post(schedule, {});
-    reduction.receive(window::Notice::read(in));
+    reduction.receive(1, window::Notice::read(in));
     reduction.finish();
   });
 }

@@ -18,10 +18,10 @@ size_t check_round(window::Shape shape, uint32_t count) {
     schedules.push_back(window::make_schedule(shape, id, count));
     reductions.emplace_back(id, count);
   }
-  std::vector<window::Reduction::Message> open, marks;
+  std::vector<std::pair<PartitionId, window::Reduction::Message>> open, marks;
   const auto collect = [&](PartitionId id) {
     for (auto& message : reductions[id].take_messages())
-      (message.notice.step == window::Notice::kMark ? marks : open).push_back(message);
+      (message.notice.step == window::Notice::kMark ? marks : open).emplace_back(id, message);
   };
   window::Share expected;
   for (PartitionId id = 0; id < count; ++id) {
@@ -36,14 +36,14 @@ size_t check_round(window::Shape shape, uint32_t count) {
   size_t messages = 0;
   for (; !open.empty(); ++messages) {
     std::swap(open[random.below(open.size())], open.back());
-    const window::Reduction::Message message = open.back();
+    const auto [from, message] = open.back();
     open.pop_back();
-    reductions[message.peer].receive(message.notice);
+    reductions[message.peer].receive(from, message.notice);
     collect(message.peer);
   }
-  for (const window::Reduction::Message& mark : marks) {
+  for (const auto& [from, mark] : marks) {
     EXPECT_FALSE(reductions[mark.peer].finish());
-    reductions[mark.peer].receive(mark.notice);
+    reductions[mark.peer].receive(from, mark.notice);
   }
   for (window::Reduction& reduction : reductions) EXPECT_EQ(reduction.finish(), expected);
   return messages;
@@ -66,11 +66,31 @@ TEST(Reduction, shapes_take_the_messages_that_they_promise) {
   EXPECT_EQ(check_round({kTree, 8}, 64), 2U * 56 + 8 * 7);
 }
 
+TEST(Reduction, peers_straggle_only_if_few_are_awaited_and_another_has_gone_on) {
+  const window::Schedule schedule = window::make_schedule({}, 2, 6);
+  for (const bool goes_on_early : {false, true}) {
+    window::Reduction reduction(2, 6);
+    reduction.post(schedule, {});
+    reduction.receive(5, {.step = 0});
+    if (goes_on_early) reduction.receive(5, {.round = 1, .step = 0});
+    for (const PartitionId peer : {0, 4, 1}) {
+      EXPECT_TRUE(reduction.stragglers().empty());
+      reduction.receive(peer, {.step = 0});
+    }
+    EXPECT_EQ(reduction.stragglers().empty(), !goes_on_early);
+    reduction.receive(4, {.round = 1, .step = 0});
+    EXPECT_EQ(reduction.stragglers(), std::vector<PartitionId>{3});
+    reduction.receive(3, {.step = 0});
+    EXPECT_TRUE(reduction.stragglers().empty());
+    EXPECT_TRUE(reduction.finish());
+  }
+}
+
 TEST(Reduction, a_notice_that_cannot_be_of_this_run_is_refused) {
   window::Reduction reduction(0, 4);
-  EXPECT_THROW(reduction.receive({.round = 2}), transport::WireError);
-  EXPECT_THROW(reduction.receive({.step = 100}), transport::WireError);
-  EXPECT_THROW(reduction.receive({.step = 0, .marks = {{4, 1}}}), transport::WireError);
+  EXPECT_THROW(reduction.receive(1, {.round = 2}), transport::WireError);
+  EXPECT_THROW(reduction.receive(1, {.step = 100}), transport::WireError);
+  EXPECT_THROW(reduction.receive(1, {.step = 0, .marks = {{4, 1}}}), transport::WireError);
 }
 
 }  // namespace

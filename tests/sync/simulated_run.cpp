@@ -140,7 +140,7 @@ bool SimulatedRun::step(PartitionId id) {
 bool SimulatedRun::deliver_one() {
   if (links_.empty()) return false;
   const auto link = std::next(links_.begin(), random_.below(links_.size()));
-  const PartitionId to = link->first.second;
+  const auto [from, to] = link->first;
   uint64_t& stalled_until = stalls_[link->first];
   if (random_.below(100) == 0 && stalled_until < steps_) stalled_until = steps_ + random_.below(1000);
   if (std::max(stalled_until, partitions_[to].paused_until) > steps_) return true;
@@ -152,7 +152,7 @@ bool SimulatedRun::deliver_one() {
     partitions_[to].inbound.push_back(*event);
   } else {
     transport::CompactReader in(std::get<Bytes>(frame));
-    partitions_[to].reduction.receive(window::Notice::read(in));
+    partitions_[to].reduction.receive(from, window::Notice::read(in));
     send_messages(to);
   }
   return true;

@@ -160,6 +160,45 @@ TEST_F(DualPathTest, the_stream_takes_over_while_datagrams_are_blocked) {
   EXPECT_EQ(b.read, a.sent);
 }
 
+TEST_F(DualPathTest, frames_pass_by_stream_while_datagrams_are_held_up_however_often_that_happens) {
+  find_the_path();
+  for (int stall = 0; stall < 30; ++stall) {
+    ASSERT_TRUE(a.send(3000));
+    std::vector<Bytes> held;
+    const auto hold = [&] { std::ranges::move(std::exchange(a.datagrams, {}), std::back_inserter(held)); };
+    hold();
+    b.paths.miss(0);
+    for (int frame = 0; frame < 5; ++frame) {
+      b.pass_to(a);
+      a.send(10);
+      hold();
+      a.pass_to(b);
+      ASSERT_EQ(b.read, a.sent);
+    }
+    a.datagrams = std::move(held);
+    settle();
+    b.send(10);
+    settle();
+    ASSERT_TRUE(a.send(10));
+    ASSERT_THAT(a.stream, testing::IsEmpty());
+    settle();
+    b.send(10);
+    settle();
+  }
+  EXPECT_EQ(b.read, a.sent);
+}
+
+TEST_F(DualPathTest, a_missed_frame_goes_again_as_datagrams_too_where_they_get_lost) {
+  lose_a_frame();
+  ASSERT_TRUE(a.send(10));
+  a.datagrams.clear();
+  b.paths.miss(0);
+  b.pass_to(a);
+  a.stream.clear();
+  a.pass_to(b);
+  EXPECT_EQ(b.read, a.sent);
+}
+
 TEST_F(DualPathTest, a_path_that_loses_long_datagrams_is_never_trusted) {
   for (int frame = 0; frame < 100; ++frame) {
     ASSERT_FALSE(a.send(10));

@@ -43,10 +43,10 @@ void share_out(size_t count, const Exchange::Spread& spread, const std::function
 Exchange::Exchange(transport::Mesh& mesh) : mesh_(mesh), reduction_(mesh.self(), mesh.partitions()) {
   mesh.on_record(transport::RecordKind::kFiller,
                  [](PartitionId, transport::CompactReader& in) { in.bytes(); });
-  mesh.on_record(transport::RecordKind::kNotice, [this](PartitionId, transport::CompactReader& in) {
+  mesh.on_record(transport::RecordKind::kNotice, [this](PartitionId peer, transport::CompactReader& in) {
     const Notice notice = Notice::read(in);
     const std::lock_guard lock(mutex_);
-    reduction_.receive(notice, transport::WallClock::now() > awaits_from_);
+    reduction_.receive(peer, notice, transport::WallClock::now() > awaits_from_);
     send(reduction_.take_messages());
   });
   mesh.on_record(transport::RecordKind::kEarlyMark, [this](PartitionId peer, transport::CompactReader& in) {
@@ -240,9 +240,14 @@ void Exchange::await_early(std::span<const PartitionId> peers, const std::functi
 Share Exchange::finish(const std::function<void()>& meanwhile) {
   const auto start = begin_awaiting();
   std::optional<Share> total;
+  std::vector<PartitionId> missed;
   const auto is_over = [&] {
     const std::lock_guard lock(mutex_);
     if (!total) total = reduction_.finish();
+    if (!total && missed.empty()) {
+      missed = reduction_.stragglers();
+      for (const PartitionId peer : missed) mesh_.carrier().miss(peer);
+    }
     return total && mesh_.has_read_all() && mesh_.carrier().has_sent_prompt_frames();
   };
   mesh_.carrier().wait_until(

@@ -1,5 +1,7 @@
 #include "sync/window/reduction.hpp"
 
+#include <algorithm>
+
 #include "base/check.hpp"
 
 namespace slowlight::window {
@@ -55,9 +57,10 @@ void Reduction::post(const Schedule& schedule, const Share& share) {
   advance(number);
 }
 
-void Reduction::receive(const Notice& notice, bool is_awaited) {
+void Reduction::receive(PartitionId from, const Notice& notice, bool is_awaited) {
   transport::CompactReader::require(notice.round - finished_ < rounds_.size() && notice.last < partitions_);
   Round& current = round(notice.round);
+  current.senders.push_back(from);
   if (is_awaited && current.schedule != nullptr &&
       std::min<size_t>(notice.step, current.schedule->steps.size()) == current.step)
     last_ = notice.last;
@@ -96,6 +99,19 @@ void Reduction::advance(uint32_t number) {
   }
 }
 
+std::vector<PartitionId> Reduction::stragglers() const {
+  constexpr size_t kPeersForEach = 16;
+  const Round& current = rounds_[finished_ % rounds_.size()];
+  if (rounds_[(finished_ + 1) % rounds_.size()].senders.empty() || current.schedule == nullptr ||
+      current.step == current.schedule->steps.size())
+    return {};
+  const std::vector<PartitionId>& peers = current.schedule->steps[current.step].from;
+  if (peers.size() - current.heard[current.step] > 1 + peers.size() / kPeersForEach) return {};
+  std::vector<PartitionId> awaited = peers;
+  std::erase_if(awaited, [&](PartitionId peer) { return std::ranges::count(current.senders, peer) > 0; });
+  return awaited;
+}
+
 std::optional<Share> Reduction::finish() {
   Round& current = round(finished_);
   if (current.schedule == nullptr || current.step < current.schedule->steps.size() ||
@@ -104,7 +120,8 @@ std::optional<Share> Reduction::finish() {
   }
   const Share total = current.share;
   current.marks_due[self_] = 0;  // the others were passed on
-  current = {.marks_due = std::move(current.marks_due)};
+  current.senders.clear();
+  current = {.senders = std::move(current.senders), .marks_due = std::move(current.marks_due)};
   ++finished_;
   return total;
 }

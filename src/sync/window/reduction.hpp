@@ -48,7 +48,7 @@ class Reduction {
 
   // Throws WireError if the notice cannot be of this run.
   // `is_awaited` is false if it may have lain here unread, and so has held nobody up.
-  void receive(const Notice& notice, bool is_awaited = false);
+  void receive(PartitionId from, const Notice& notice, bool is_awaited = false);
 
   // What to send now, in order and after all data written so far. Look after each call above.
   std::vector<Message> take_messages() { return std::exchange(messages_, {}); }
@@ -58,6 +58,10 @@ class Reduction {
 
   // Whom that round waited for last, traced back through those that passed its share on. It may be this one.
   PartitionId last() const { return last_; }
+
+  // Once a peer has gone on to the next round, all have posted this one. Then: those that its step still
+  // awaits, if they are few. Where many are, the delay is this machine's own.
+  std::vector<PartitionId> stragglers() const;
 
   uint32_t unfinished() const { return posted_ - finished_; }
 
@@ -69,7 +73,8 @@ class Reduction {
     Share share;
     size_t step = 0;  // the first that has not been heard out
     std::array<uint32_t, kStepsMax> heard{};
-    std::vector<uint32_t> marks_due;  // by partition: counts that have come this far
+    std::vector<PartitionId> senders;  // of all notices so far
+    std::vector<uint32_t> marks_due;   // by partition: counts that have come this far
     uint32_t marks_seen = 0;
   };
 
