@@ -1,5 +1,6 @@
 #include "transport/dual_path.hpp"
 
+#include "base/lab.hpp"
 #include "transport/compact.hpp"
 
 namespace slowlight::transport {
@@ -40,6 +41,7 @@ bool DualPath::send(PartitionId to, Frame frame, bool unsent) {
   Peer& peer = peers_[to];
   const std::lock_guard lock(peer.mutex);
   set_number(frame, peer.frames_numbered++);
+  if (lab::traces()) fprintf(lab::log(), "s %ld %u %u %lu %zu\n", lab::ms(), (unsigned)self_, (unsigned)to, peer.frames_numbered - 1, frame.bytes.size() >> 10);
   if (uses_datagrams_) {
     offer(to);
     if (peer.link && !unsent && peer.link->try_send(frame)) {
@@ -73,6 +75,7 @@ void DualPath::on_stream_frame(PartitionId from, ByteView frame) {
   // Only the end that dialed knows where to send the first datagram, and it may have no frames of its own.
   if (peer.link && uses_datagrams_) peer.link->try_path();
   lock.unlock();
+  if (lab::traces()) fprintf(lab::log(), "t %ld %u %u %lu\n", lab::ms(), (unsigned)from, (unsigned)self_, CompactReader(frame).fixed<uint64_t>());
   read_frame(from, frame);
 }
 
@@ -90,6 +93,7 @@ void DualPath::on_datagram(std::span<char> datagram, const std::function<void(Pa
     const std::optional<ByteView> frame = peer.link->receive(bytes, storage);
     copy_late_frames(from);
     lock.unlock();
+    if (lab::traces()) fprintf(lab::log(), "d %ld %u %u %ld\n", lab::ms(), (unsigned)from, (unsigned)self_, frame ? (long)CompactReader(*frame).fixed<uint64_t>() : -1L);
     if (frame) read_frame(from, *frame);
   } catch (const WireError& error) {
     throw PeerLost(from, error.what());
@@ -108,6 +112,7 @@ void DualPath::miss(PartitionId from) {
 }
 
 void DualPath::repair(Suspects suspects) {
+  if (lab::traces() && suspects == Suspects::kAll) fprintf(lab::log(), "r %ld %u\n", lab::ms(), (unsigned)self_);
   for (PartitionId id = 0; id < peers_.size(); ++id) {
     if (!awaits_answer_[id]) continue;
     const std::lock_guard lock(peers_[id].mutex);

@@ -73,6 +73,7 @@ std::array<sock_filter, 9> deaf_filter(std::optional<uint32_t> now) {
 void Stream::add_leg(Fd socket, ByteView greeting) {
   const int on = 1;
   setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  if (const char* cc = getenv("SLOWLIGHT_LAB_CC")) setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, cc, strlen(cc));
   {
     const std::scoped_lock lock(receiving_, sending_);
     if (closed_) return;
