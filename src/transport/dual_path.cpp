@@ -108,6 +108,8 @@ void DualPath::read_frame(PartitionId from, ByteView frame) {
 
 void DualPath::miss(PartitionId from) {
   const std::lock_guard lock(peers_[from].mutex);
+  if (lab::get().nice > 0) return;
+  fprintf(lab::log(), "m %ld %u\n", lab::ms(), (unsigned)from);
   if (peers_[from].link) peers_[from].link->miss();
 }
 

@@ -90,7 +90,7 @@ void CoreWarmer::tick(WallDuration elapsed) {
   if (threads_.empty() || steady_time() > until_.load()) return stolen_s_.reset();
   const double stolen_s = core_times().stolen_s;
   static int nice = 0;
-  if (lab::get().nice != nice) setpriority(PRIO_PGRP, 0, nice = lab::get().nice);
+  (void)nice;
   static size_t last = 0;
   if (std::exchange(last, lab::index()) != lab::index()) fprintf(lab::log(), "S %.3f %zu %.2f\n", lab::now(), last, stolen_s), fflush(lab::log());
   if (const auto before_s = std::exchange(stolen_s_, stolen_s); before_s && lab::get().warm && lab::get().cool < 0)
