@@ -56,8 +56,8 @@ class Carrier {
   // Never waits. The frame has some content.
   virtual void send(PartitionId to, Frame frame) = 0;
 
-  // The peer is known to have sent a frame that has not come. Asks for it by another way. Never waits.
-  virtual void miss(PartitionId /*peer*/) {}
+  // The peer is known to have sent a frame that has not come. Asks for it by way of a third. Never waits.
+  virtual void miss(PartitionId /*peer*/, PartitionId /*third*/) {}
 
   // An empty buffer, with the memory of a frame of about this size that has left, if there is one.
   virtual Bytes spare(PartitionId /*to*/, size_t /*bytes*/) { return {}; }

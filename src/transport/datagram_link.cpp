@@ -76,10 +76,10 @@ std::deque<Frame> DatagramLink::take_back(bool distrust) {
   return std::exchange(unacknowledged_, {});
 }
 
-void DatagramLink::copy_late_frames(const std::function<void(Frame)>& take) {
+void DatagramLink::copy_late_frames(const std::function<void(PartitionId, ByteView)>& take) {
   if (late_ < oldest_) return;
   for (copied_until_ = std::max(copied_until_, oldest_); copied_until_ < oldest_ + unacknowledged_.size();)
-    take(unacknowledged_[copied_until_++ - oldest_]);
+    take(third_, content_of(unacknowledged_[copied_until_++ - oldest_]));
 }
 
 std::optional<Bytes> DatagramLink::spare() {
@@ -114,9 +114,9 @@ void DatagramLink::send_frame(uint64_t number, uint16_t flags) {
 }
 
 // Whatever the peer hears wins the path trust, so until then each datagram is as long as a frame's may be.
-void DatagramLink::send_header(uint16_t flags) {
+void DatagramLink::send_header(uint16_t flags, PartitionId third) {
   const Bytes padding(is_trusted_ ? 0 : std::min(piece_bytes_max_, kPaddingBytesMax), '\0');
-  add_datagram({.frame = oldest_ + unacknowledged_.size(), .flags = flags}, padding);
+  add_datagram({.frame = oldest_ + unacknowledged_.size(), .frame_bytes = third, .flags = flags}, padding);
   if (flags == kAnswer) trusted_from_ = std::min(trusted_from_, datagrams_sent_);
   transmit_(std::span(batch_).first(std::exchange(batched_, 0)));
 }
@@ -153,7 +153,10 @@ void DatagramLink::hear(const Header& header) {
     if (spares_.size() < kSparesMax) spares_.push_back(std::move(bytes));
   }
   if ((header.flags & kMissing) == 0 || oldest_ != header.awaited || unacknowledged_.empty()) return;
-  if ((header.flags & kLate) != 0) late_ = oldest_;
+  if ((header.flags & kLate) != 0) {
+    late_ = oldest_;
+    third_ = PartitionId(header.frame_bytes);
+  }
   if ((header.flags & kLate) == 0 || adds_parity_) send_frame(oldest_, kAnswer);
 }
 

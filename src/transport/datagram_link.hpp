@@ -6,8 +6,8 @@
 // names it or the sender has waited unusually long. Acknowledgements ride on the frames that go the other
 // way.
 //
-// A network that loses nothing may still hold up one flow for a third of a second, while the same machines'
-// other flows pass. So a frame that is known to be late goes again by the stream (journal/stalled-frames.md).
+// A network that loses nothing may still hold up all that one machine sends to another for a third of a
+// second. So a frame that is known to be late goes again by way of a third (journal/stalled-frames.md).
 #pragma once
 
 #include <algorithm>
@@ -86,12 +86,12 @@ class DatagramLink {
   // Gives up on the frames that are not acknowledged. With `distrust`, also on the path for a while.
   std::deque<Frame> take_back(bool distrust);
 
-  // Tells the peer that the awaited frame is late.
-  void miss() { send_header(kMissing | kLate); }
+  // Tells the peer that the awaited frame is late, and which partition could pass it on.
+  void miss(PartitionId third) { send_header(kMissing | kLate, third); }
 
-  // From when the peer has said so until that frame is acknowledged, the stream carries a copy of every
-  // frame. This hands over those that it has yet to carry.
-  void copy_late_frames(const std::function<void(Frame)>& take);
+  // From when the peer has said so until that frame is acknowledged, a copy of every frame goes that way.
+  // This hands over those that have yet to go.
+  void copy_late_frames(const std::function<void(PartitionId third, ByteView content)>& take);
 
   // The memory of a frame that has arrived, if there is one.
   std::optional<Bytes> spare();
@@ -106,13 +106,13 @@ class DatagramLink {
     kLate = 8,     // it may only be held up
   };
   struct Header {
-    uint64_t heard = 0;    // the highest number of a datagram that has come
-    uint64_t awaited = 0;  // the first frame that has not
-    uint64_t oldest = 0;   // the first of its own frames that the sender still has
-    uint64_t frame = 0;    // that it carries, or else how many have been sent
-    uint32_t frame_bytes = 0;
-    uint8_t piece = 0;   // from `pieces` on, the parity of a group
-    uint8_t pieces = 0;  // none if it carries no frame
+    uint64_t heard = 0;        // the highest number of a datagram that has come
+    uint64_t awaited = 0;      // the first frame that has not
+    uint64_t oldest = 0;       // the first of its own frames that the sender still has
+    uint64_t frame = 0;        // that it carries, or else how many have been sent
+    uint32_t frame_bytes = 0;  // or with kLate, the third partition
+    uint8_t piece = 0;         // from `pieces` on, the parity of a group
+    uint8_t pieces = 0;        // none if it carries no frame
     uint16_t flags = 0;
   };
   struct Assembly {
@@ -125,7 +125,7 @@ class DatagramLink {
   static size_t groups_of(size_t pieces) { return (pieces + kGroupPieces - 1) / kGroupPieces; }
   size_t pieces_of(const Frame& frame) const;
   void send_frame(uint64_t number, uint16_t flags);
-  void send_header(uint16_t flags);
+  void send_header(uint16_t flags, PartitionId third = 0);
   void add_datagram(const Header& header, ByteView content);
   void hear(const Header& header);
   bool assemble(const Header& header, ByteView piece, Assembly& assembly);
@@ -146,6 +146,7 @@ class DatagramLink {
   std::vector<Bytes> spares_;
   std::optional<uint64_t> late_;  // the last frame that the peer has missed
   uint64_t copied_until_ = 0;
+  PartitionId third_ = 0;
   bool adds_parity_ = false;
 
   // The path is trusted once the peer has heard this datagram or a later one.

@@ -59,9 +59,12 @@ std::optional<Bytes> DualPath::spare(PartitionId to) {
 }
 
 void DualPath::on_stream_frame(PartitionId from, ByteView frame) {
+  CompactReader in(frame);
+  const auto number = in.fixed<uint64_t>();
+  if (number == kPassOn || number == kPassedOn) return unwrap(from, frame);
   Peer& peer = peers_[from];
   std::unique_lock lock(peer.mutex);
-  if (CompactReader in(frame); in.fixed<uint64_t>() == kOffer) {
+  if (number == kOffer) {
     CompactReader::require(!peer.link);
     offer(from);
     if (!peer.offered) return;
@@ -102,9 +105,9 @@ void DualPath::read_frame(PartitionId from, ByteView frame) {
                              [&](ByteView content) { ways_.deliver(from, content); });
 }
 
-void DualPath::miss(PartitionId from) {
+void DualPath::miss(PartitionId from, PartitionId third) {
   const std::lock_guard lock(peers_[from].mutex);
-  if (peers_[from].link) peers_[from].link->miss();
+  if (peers_[from].link) peers_[from].link->miss(third);
 }
 
 void DualPath::repair(Suspects suspects) {
@@ -116,19 +119,35 @@ void DualPath::repair(Suspects suspects) {
   }
 }
 
+// As prompt frames, so that the next round sees to it that they leave.
 void DualPath::hand_over(bool distrust) {
   for (PartitionId id = 0; id < peers_.size(); ++id) {
     const std::lock_guard lock(peers_[id].mutex);
     if (!peers_[id].link) continue;
-    for (Frame& frame : peers_[id].link->take_back(distrust)) send_again(id, std::move(frame));
+    for (Frame& frame : peers_[id].link->take_back(distrust))
+      ways_.stream(id, {std::move(frame.bytes), true});
   }
 }
 
 void DualPath::copy_late_frames(PartitionId to) {
-  peers_[to].link->copy_late_frames([this, to](Frame frame) { send_again(to, std::move(frame)); });
+  peers_[to].link->copy_late_frames(
+      [&](PartitionId third, ByteView frame) { send_wrapped(third, kPassOn, to, frame); });
 }
 
-// As a prompt frame, so that the next round sees to it that it leaves.
-void DualPath::send_again(PartitionId to, Frame frame) { ways_.stream(to, {std::move(frame.bytes), true}); }
+void DualPath::send_wrapped(PartitionId to, uint64_t kind, PartitionId other, ByteView frame) {
+  CompactReader::require(to < peers_.size() && to != self_);
+  Frame wrapped{Bytes(Frame::kRoomBytes, '\0').append(bytes_of(other)).append(frame)};
+  set_number(wrapped, kind);
+  ways_.stream(to, std::move(wrapped));
+}
+
+void DualPath::unwrap(PartitionId from, ByteView wrapped) {
+  CompactReader in(wrapped);
+  const auto kind = in.fixed<uint64_t>();
+  const auto other = in.fixed<PartitionId>();
+  CompactReader::require(other < peers_.size() && other != self_);
+  const ByteView frame = wrapped.substr(sizeof kind + sizeof other);
+  kind == kPassOn ? send_wrapped(other, kPassedOn, from, frame) : read_frame(other, frame);
+}
 
 }  // namespace slowlight::transport

@@ -3,8 +3,8 @@
 //
 // Datagrams cost less and survive loss better, so the frames of windows go that way (datagram_link.hpp). The
 // stream does all else: it carries the keys and large frames, it serves where datagrams do not get through,
-// and it takes over whatever is late or stays unacknowledged. So only streams need congestion control, or
-// watching for a cut.
+// it passes on the late frames of others, and it takes over whatever stays unacknowledged. So only streams
+// need congestion control, or watching for a cut.
 #pragma once
 
 #include <memory>
@@ -47,14 +47,15 @@ class DualPath {
   void on_datagram(std::span<char> datagram, const std::function<void(PartitionId)>& is_from);
 
   // See Carrier::miss().
-  void miss(PartitionId from);
+  void miss(PartitionId from, PartitionId third);
 
   // For a wait that lasts unusually long, and for one that lasts so long that the streams should take over.
   void repair(Suspects suspects);
   void fall_back() { hand_over(/*distrust=*/true); }
 
  private:
-  static constexpr uint64_t kOffer = UINT64_MAX;  // in place of a frame's number
+  // In place of a frame's number. The last two go on with a partition, and a frame for it or from it.
+  static constexpr uint64_t kOffer = UINT64_MAX, kPassOn = kOffer - 1, kPassedOn = kOffer - 2;
 
   struct Peer {
     std::mutex mutex;  // guards all but the last
@@ -66,7 +67,8 @@ class DualPath {
 
   void offer(PartitionId to);
   void hand_over(bool distrust);
-  void send_again(PartitionId to, Frame frame);
+  void send_wrapped(PartitionId to, uint64_t kind, PartitionId other, ByteView frame);
+  void unwrap(PartitionId from, ByteView wrapped);
   void copy_late_frames(PartitionId to);
   void read_frame(PartitionId from, ByteView frame);
 

@@ -22,7 +22,7 @@ class SocketCarrier final : public Carrier {
   bool has_found(PartitionId peer) override { return peers_[peer].is_found; }
   void seek(PartitionId peer) override;
   void send(PartitionId to, Frame frame) override;
-  void miss(PartitionId peer) override { paths_.miss(peer); }
+  void miss(PartitionId peer, PartitionId third) override { paths_.miss(peer, third); }
   Bytes spare(PartitionId to, size_t bytes) override;
   size_t unsent_bytes(PartitionId to) const override { return peers_[to].unsent_bytes; }
   bool has_sent_prompt_frames() const override { return prompt_frames_unsent_ == 0; }

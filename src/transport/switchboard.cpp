@@ -19,7 +19,7 @@ class Switchboard::Circle final : public Carrier {
   }
   bool has_found(PartitionId peer) override { return all_.has_found(members_[peer]); }
   void seek(PartitionId peer) override { all_.seek(members_[peer]); }
-  void miss(PartitionId peer) override { all_.miss(members_[peer]); }
+  void miss(PartitionId peer, PartitionId third) override { all_.miss(members_[peer], members_[third]); }
   void send(PartitionId to, Frame frame) override {
     frame.bytes.append(bytes_of(number_));
     all_.send(members_[to], std::move(frame));

@@ -80,6 +80,7 @@ TEST(Reduction, peers_straggle_only_if_few_are_awaited_and_another_has_gone_on) 
     EXPECT_EQ(reduction.stragglers().empty(), !goes_on_early);
     reduction.receive(4, {.round = 1, .step = 0});
     EXPECT_EQ(reduction.stragglers(), std::vector<PartitionId>{3});
+    EXPECT_EQ(reduction.leader(), goes_on_early ? 5U : 4U);
     reduction.receive(3, {.step = 0});
     EXPECT_TRUE(reduction.stragglers().empty());
     EXPECT_TRUE(reduction.finish());

@@ -9,20 +9,25 @@ namespace slowlight::transport {
 namespace {
 
 constexpr size_t kDatagramBytes = 1400;
+constexpr PartitionId kThird = 2;
 
-// One of two machines. What it sends waits until the test passes it on.
+// One of two machines, or a third. What it sends waits until the test passes it on.
 struct End {
   explicit End(PartitionId self, size_t room_bytes = 1 << 20)
-      : peer(1 - self),
-        paths(self, 2, room_bytes,
-              {[this](PartitionId, const Frame& frame) {
-                 stream.push_back(frame.bytes.substr(Channel::kHeaderBytes));
+      : self(self),
+        peer(self == 0 ? 1 : 0),
+        paths(self, 3, room_bytes,
+              {[this](PartitionId to, const Frame& frame) {
+                 (to == kThird ? for_third : stream).push_back(frame.bytes.substr(Channel::kHeaderBytes));
                },
                [this](PartitionId, std::span<const Bytes> sent) {
                  datagrams.insert(datagrams.end(), sent.begin(), sent.end());
                },
                [](PartitionId) { return kDatagramBytes; },
-               [this](PartitionId, ByteView content) { read.emplace_back(content); }}) {
+               [this](PartitionId from, ByteView content) {
+                 EXPECT_EQ(from, peer);
+                 read.emplace_back(content);
+               }}) {
     paths.keeps_polling(true);
   }
 
@@ -35,14 +40,16 @@ struct End {
   }
 
   void pass_to(End& other) {
-    for (const Bytes& frame : std::exchange(stream, {})) other.paths.on_stream_frame(other.peer, frame);
+    for (const Bytes& frame : std::exchange(other.self == kThird ? for_third : stream, {}))
+      other.paths.on_stream_frame(self, frame);
+    if (other.self == kThird) return;
     for (Bytes& datagram : std::exchange(datagrams, {}))
       other.paths.on_datagram(datagram, [](PartitionId) {});
   }
 
-  PartitionId peer;
+  PartitionId self, peer;
   DualPath paths;
-  std::vector<Bytes> stream, datagrams, sent, read;
+  std::vector<Bytes> stream, datagrams, for_third, sent, read;
 };
 
 class DualPathTest : public testing::Test {
@@ -160,41 +167,39 @@ TEST_F(DualPathTest, the_stream_takes_over_while_datagrams_are_blocked) {
   EXPECT_EQ(b.read, a.sent);
 }
 
-TEST_F(DualPathTest, frames_pass_by_stream_while_datagrams_are_held_up_however_often_that_happens) {
+TEST_F(DualPathTest, frames_pass_a_third_machine_for_as_long_as_their_own_path_is_held_up) {
+  End third(kThird);
   find_the_path();
   for (int stall = 0; stall < 30; ++stall) {
     ASSERT_TRUE(a.send(3000));
-    std::vector<Bytes> held;
-    const auto hold = [&] { std::ranges::move(std::exchange(a.datagrams, {}), std::back_inserter(held)); };
-    hold();
-    b.paths.miss(0);
+    b.paths.miss(0, kThird);
+    b.pass_to(a);
     for (int frame = 0; frame < 5; ++frame) {
-      b.pass_to(a);
-      a.send(10);
-      hold();
-      a.pass_to(b);
+      ASSERT_TRUE(a.send(10));
+      a.pass_to(third);
+      third.pass_to(b);
       ASSERT_EQ(b.read, a.sent);
     }
-    a.datagrams = std::move(held);
-    settle();
-    b.send(10);
-    settle();
+    const auto acknowledge = [&] {
+      settle();
+      b.send(10);
+      settle();
+    };
+    acknowledge();
     ASSERT_TRUE(a.send(10));
-    ASSERT_THAT(a.stream, testing::IsEmpty());
-    settle();
-    b.send(10);
-    settle();
+    ASSERT_THAT(a.for_third, testing::IsEmpty());
+    acknowledge();
   }
   EXPECT_EQ(b.read, a.sent);
+  EXPECT_THAT(third.read, testing::IsEmpty());
 }
 
 TEST_F(DualPathTest, a_missed_frame_goes_again_as_datagrams_too_where_they_get_lost) {
   lose_a_frame();
   ASSERT_TRUE(a.send(10));
   a.datagrams.clear();
-  b.paths.miss(0);
+  b.paths.miss(0, kThird);
   b.pass_to(a);
-  a.stream.clear();
   a.pass_to(b);
   EXPECT_EQ(b.read, a.sent);
 }

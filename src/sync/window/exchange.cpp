@@ -246,7 +246,7 @@ Share Exchange::finish(const std::function<void()>& meanwhile) {
     if (!total) total = reduction_.finish();
     if (!total && missed.empty()) {
       missed = reduction_.stragglers();
-      for (const PartitionId peer : missed) mesh_.carrier().miss(peer);
+      for (const PartitionId peer : missed) mesh_.carrier().miss(peer, reduction_.leader());
     }
     return total && mesh_.has_read_all() && mesh_.carrier().has_sent_prompt_frames();
   };

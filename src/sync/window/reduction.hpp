@@ -63,6 +63,9 @@ class Reduction {
   // awaits, if they are few. Where many are, the delay is this machine's own.
   std::vector<PartitionId> stragglers() const;
 
+  // If there are some: the first peer that went on. It has heard from them, and is heard here.
+  PartitionId leader() const { return rounds_[(finished_ + 1) % rounds_.size()].senders.front(); }
+
   uint32_t unfinished() const { return posted_ - finished_; }
 
  private:
