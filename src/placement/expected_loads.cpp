@@ -48,6 +48,7 @@ std::vector<double> expected_loads(const Experiment& experiment, const Layout& l
 }
 
 bool has_moving_load(const Experiment& experiment) {
+  if (getenv("SLOWLIGHT_LAB_NODEAL")) return false;
   const auto passes_on = [](const CollectivePhase& phase) {
     return phase.first_sender != phase.first_receiver;
   };

@@ -1,5 +1,6 @@
 #include "sync/window_loop.hpp"
 
+#include "base/lab.hpp"
 #include "results/measurements.hpp"
 
 namespace slowlight {
@@ -165,6 +166,9 @@ void WindowLoop::compute_rest(RunningWindow& window) {
 // It is computed, shipped, and ended by a round.
 void WindowLoop::run_window(RunningWindow& window, const pacing::Pacer& pacer, EpochResult& result,
                             const std::function<void()>& add_votes) {
+  const double lab_open = lab::now();
+  const size_t lab_index = lab::index();
+  if (plan_.has_warm_cores) engine_.keep_awake(lab::get().spin ? 200ms : 0ms);
   const bool is_sliced = plan_.can_work_ahead() && driver_.exchange().works_ahead();
   const auto goals = is_sliced ? slicer_.open(window.floor) : window::Slicer::Goals{};
   const bool has_rest = compute(window, goals);
@@ -177,6 +181,7 @@ void WindowLoop::run_window(RunningWindow& window, const pacing::Pacer& pacer, E
   if (forms_) forms_->send_census();
   driver_.post_round(window, engine_);
   note_sent(window, result.costs);
+  const double lab_sent = lab::now();
   if (has_rest) compute_rest(window);
   if (goals.ahead) work_ahead(window, *goals.ahead);
   untold_time_ = window.overlap_time;
@@ -186,6 +191,7 @@ void WindowLoop::run_window(RunningWindow& window, const pacing::Pacer& pacer, E
   if (forms_) forms_->hear_census(window.total.next);
   // None of what has come is earlier than the next window's floor.
   if (goals.ahead || driver_.has_imports()) times_.next_ns = to_ns(window.total.next);
+  fprintf(lab::log(), "W %.4f %zu %ld %.1f %.1f %.1f %.1f\n", lab_open, lab_index, (long)to_ns(window.floor), to_seconds(window.computed_at - window.opened_at) * 1e3, to_seconds(window.overlap_time) * 1e3, (lab_sent - lab_open) * 1e3, (lab::now() - lab_open) * 1e3);
   judge_gait(window);
   stride_.on_window(window.total.compute_us * 1us, pacer.is_paced());
   result.costs.critical_s += window.total.compute_us * 1e-6;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/lab.hpp"
 #include "transport/compact.hpp"
 
 namespace slowlight::transport {
@@ -41,7 +42,7 @@ bool DatagramLink::try_send(Frame& frame) {
   const size_t before = unacknowledged_bytes_, after = before + frame.bytes.size();
   const size_t pieces = pieces_of(frame);
   if (!is_trusted_ || after > room_bytes_ || pieces > kPiecesMax ||
-      (pieces > 1 && frame.bytes.size() > (adds_parity_ ? kLossyBytesMax : kLosslessBytesMax)))
+      ((pieces > 1 || lab::get().nice > 1) && frame.bytes.size() > (adds_parity_ ? kLossyBytesMax : kLosslessBytesMax)))
     return false;
   unacknowledged_bytes_ = after;
   unacknowledged_.push_back(std::move(frame));

@@ -1,5 +1,6 @@
 #include "transport/dual_path.hpp"
 
+#include "base/lab.hpp"
 #include "transport/compact.hpp"
 
 namespace slowlight::transport {
@@ -107,6 +108,8 @@ void DualPath::read_frame(PartitionId from, ByteView frame) {
 
 void DualPath::miss(PartitionId from, PartitionId third) {
   const std::lock_guard lock(peers_[from].mutex);
+  if (lab::get().nice > 0) return;
+  fprintf(lab::log(), "m %u\n", (unsigned)from);
   if (peers_[from].link) peers_[from].link->miss(third);
 }
 

@@ -10,6 +10,7 @@
 
 #include <atomic>
 
+#include "base/lab.hpp"
 #include "base/system.hpp"
 #include "base/time.hpp"
 
@@ -38,7 +39,7 @@ class Spinner {
   // For a wait that began at `start`. Thread-safe.
   bool spin(Clock::time_point start) {
     const Clock::time_point before = Clock::now();
-    if (before < rests_until_.load() || before - start > spin_max_.load()) return false;
+    if (before < rests_until_.load() || before - start > (lab::get().spin ? kRoundSpinMax : spin_max_.load())) return false;
     const uint64_t displaced = thread_switches().displaced;
     sched_yield();
     const Clock::time_point after = Clock::now();

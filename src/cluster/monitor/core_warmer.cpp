@@ -7,6 +7,7 @@
 #include <system_error>
 #include <utility>
 
+#include "base/lab.hpp"
 #include "base/seconds.hpp"
 #include "base/system.hpp"
 #include "cluster/monitor/machine_facts.hpp"
@@ -88,7 +89,11 @@ void CoreWarmer::keep_for(WallDuration time) {
 void CoreWarmer::tick(WallDuration elapsed) {
   if (threads_.empty() || steady_time() > until_.load()) return stolen_s_.reset();
   const double stolen_s = core_times().stolen_s;
-  if (const auto before_s = std::exchange(stolen_s_, stolen_s))
+  static int nice = 0;
+  (void)nice;
+  static size_t last = 0;
+  if (std::exchange(last, lab::index()) != lab::index()) fprintf(lab::log(), "S %.3f %zu %.2f\n", lab::now(), last, stolen_s), fflush(lab::log());
+  if (const auto before_s = std::exchange(stolen_s_, stolen_s); before_s && lab::get().warm && lab::get().cool < 0)
     rule_.observe(stolen_s - *before_s, to_seconds(elapsed));
   cools_ = rule_.cools();
 }
@@ -104,7 +109,8 @@ void CoreWarmer::warm(const std::stop_token& stop, size_t place) const {
   uint64_t displaced = 0;
   while (!stop.stop_requested()) {
     const WallDuration now = steady_time();
-    const bool is_wanted = now >= rests_until && now < until_.load() && !(may_cool && cools_);
+    const bool is_wanted = now >= rests_until && now < until_.load() && lab::get().warm &&
+ (lab::get().cool < 0 ? !(may_cool && cools_) : !(place > 0 && (int)place <= lab::get().cool));
     is_wanted ? void(sched_yield()) : std::this_thread::sleep_for(kLookEvery);
     const WallDuration idle_before = std::exchange(idle, idle_clock_.read()), took = idle - idle_before;
     const uint64_t displaced_before = std::exchange(displaced, thread_switches().displaced);

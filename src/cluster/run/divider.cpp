@@ -166,7 +166,7 @@ Division Divider::divide(std::span<const MachineInfo> machines) {
   Division division = with_bound(placement_);
   selector_.start(machines.size());
   leveller_.start(machines.size());
-  levels_ = picks_team_ && count_machines(machines) == machines.size() && machines.size() >= kLevelledFrom;
+  levels_ = !getenv("SLOWLIGHT_LAB_NOLEVEL") && picks_team_ && count_machines(machines) == machines.size() && machines.size() >= kLevelledFrom;
   start_balancer();
   if (stays) return division;
   if (experiment_.sync == SyncMode::kStrict && machines.size() > 1) {

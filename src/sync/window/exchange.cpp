@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/lab.hpp"
 #include "base/seconds.hpp"
 
 namespace slowlight::window {
@@ -196,6 +197,8 @@ void Exchange::post(const Share& share, VirtualTime bodies_due, const Spread& sp
   if (!has_one_step()) begin_awaiting();  // what it passes on may be read while it computes
   Share own = share;
   own.next_shape = contest_ ? contest_->wanted() + 1 : 0;
+  for (size_t i = 0; contest_ && i < rivals_.size(); ++i)
+    if (rivals_[i].shape.name().starts_with(lab::get().shape)) { own.next_shape = i + 1; break; }
   own.best_shape = contest_ ? contest_->champion() + 1 : 0;
   std::unique_lock lock(mutex_);
   for (const PartitionId peer : marked) reduction_.sent_data(way_->schedule, peer);
