@@ -26,6 +26,8 @@ inline size_t index() {
   return ((lap % 2 ? turn % n : n - 1 - turn % n) + (lap * 2654435761u >> 7)) % n;
 }
 inline const Variant& get() { return all()[index()]; }
+inline long ms() { return (long)(now() * 1e3) % 1000000; }
+inline bool traces() { static bool does = getenv("SLOWLIGHT_LAB_TRACE"); return does; }
 inline FILE* log() {
   static FILE* file = fopen(getenv("SLOWLIGHT_LAB_LOG") ? getenv("SLOWLIGHT_LAB_LOG") : "/dev/null", "a");
   return file;

@@ -41,6 +41,7 @@ bool DualPath::send(PartitionId to, Frame frame, bool unsent) {
   Peer& peer = peers_[to];
   const std::lock_guard lock(peer.mutex);
   set_number(frame, peer.frames_numbered++);
+  if (lab::traces()) fprintf(lab::log(), "s %ld %u %u %lu %zu\n", lab::ms(), (unsigned)self_, (unsigned)to, peer.frames_numbered - 1, frame.bytes.size() >> 10);
   if (uses_datagrams_) {
     offer(to);
     if (peer.link && !unsent && peer.link->try_send(frame)) {
@@ -77,6 +78,7 @@ void DualPath::on_stream_frame(PartitionId from, ByteView frame) {
   // Only the end that dialed knows where to send the first datagram, and it may have no frames of its own.
   if (peer.link && uses_datagrams_) peer.link->try_path();
   lock.unlock();
+  if (lab::traces()) fprintf(lab::log(), "t %ld %u %u %lu\n", lab::ms(), (unsigned)from, (unsigned)self_, number);
   read_frame(from, frame);
 }
 
@@ -94,6 +96,7 @@ void DualPath::on_datagram(std::span<char> datagram, const std::function<void(Pa
     const std::optional<ByteView> frame = peer.link->receive(bytes, storage);
     copy_late_frames(from);
     lock.unlock();
+    if (lab::traces()) fprintf(lab::log(), "d %ld %u %u %ld\n", lab::ms(), (unsigned)from, (unsigned)self_, frame ? (long)CompactReader(*frame).fixed<uint64_t>() : -1L);
     if (frame) read_frame(from, *frame);
   } catch (const WireError& error) {
     throw PeerLost(from, error.what());
@@ -109,7 +112,7 @@ void DualPath::read_frame(PartitionId from, ByteView frame) {
 void DualPath::miss(PartitionId from, PartitionId third) {
   const std::lock_guard lock(peers_[from].mutex);
   if (lab::get().nice > 0) return;
-  fprintf(lab::log(), "m %u\n", (unsigned)from);
+  fprintf(lab::log(), "m %ld %u %u %u\n", lab::ms(), (unsigned)from, (unsigned)self_, (unsigned)third);
   if (peers_[from].link) peers_[from].link->miss(third);
 }
 
@@ -134,7 +137,7 @@ void DualPath::hand_over(bool distrust) {
 
 void DualPath::copy_late_frames(PartitionId to) {
   peers_[to].link->copy_late_frames(
-      [&](PartitionId third, ByteView frame) { send_wrapped(third, kPassOn, to, frame); });
+      [&](PartitionId third, ByteView frame) { fprintf(lab::log(), "c %ld %u %u %u\n", lab::ms(), (unsigned)self_, (unsigned)to, (unsigned)third); send_wrapped(third, kPassOn, to, frame); });
 }
 
 void DualPath::send_wrapped(PartitionId to, uint64_t kind, PartitionId other, ByteView frame) {
@@ -150,6 +153,7 @@ void DualPath::unwrap(PartitionId from, ByteView wrapped) {
   const auto other = in.fixed<PartitionId>();
   CompactReader::require(other < peers_.size() && other != self_);
   const ByteView frame = wrapped.substr(sizeof kind + sizeof other);
+  kind == kPassOn ? fprintf(lab::log(), "f %ld %u %u %u\n", lab::ms(), (unsigned)from, (unsigned)other, (unsigned)self_) : fprintf(lab::log(), "g %ld %u %u %u\n", lab::ms(), (unsigned)other, (unsigned)self_, (unsigned)from);
   kind == kPassOn ? send_wrapped(other, kPassedOn, from, frame) : read_frame(other, frame);
 }
 
