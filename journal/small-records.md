@@ -75,3 +75,5 @@ It was bound by its CPU, and then by its one thread that follows the trace, whic
 Before the third, with a cold cache on three busy cores, the same folder took 0.63 to 0.82 s, against 1.16 to 1.42. We expected more of the first change. At `-O2` the compiler had inlined little of it.
 
 What stands in the way of more: Zstandard takes a sixth of the CPU, and cutting and parsing the drops a fifth. `flows.csv` is still read once each for the epochs and for the incasts, but those two passes are 2% of it.
+
+`TableReader::next` was flattened when all of that was timed, and is no longer. With the formatter inlined, its build under AddressSanitizer had not ended after 35 minutes. What that costs `verify` is not measured.

@@ -32,8 +32,9 @@ Digests follow the player's binary: that of 03d19ffa gives others than be98bc9b'
 
 ## Counts
 
-With model 16, 39 bugs are open, of which 3 answer wrongly. Of the 61 of model 15, 21 were fixed, and `nscc-collapses-in-a-wide-trimmed-incast` was closed as the protocol's own.
+With model 16, 41 bugs are open, of which 4 answer wrongly. Of the 61 of model 15, 21 were fixed, and `nscc-collapses-in-a-wide-trimmed-incast` was closed as the protocol's own.
 Three independent tests by models found 13 bugs in those fixes and the speed work, **nine of them regressions.** All 13 are fixed, as is a deadlock that the simulation found at its seed 275.
+A short test of those mends found two holes in them, which are open.
 
 These are the counts of model 15:
 
@@ -82,6 +83,7 @@ A refused `resume` now keeps what it has mended, where it used to promise to lea
 - The fixes of the 33 finds in fixes, above all 164ac509, 070dabb8, 1f84fbc8, 661ae15e, bb138cdb and 2e80b19c.
 - HomaModule's clock and rates, BPF, XDP and `mpi`; gdb, niceness and restartable sequences; `plan` and the report; `replay`; ee8aad7e.
 - Batches of verbs, flow labels and the hash of flows, which were only read. Epochs over 4 GiB, and real cgroups' limits. Goodput on Linux's stack.
+- The mends 1723b2fa, e74782e6 and d4ce3863, and 412230ae's slow link.
 - Of the speed work: `Detours`, teams of over 64, a lone worker's crews, and sweeps with idle workers. PyTorch beside the new rule for listings.
 
 Most new tests were repeated 2 to 12 times, and not 20. Many unit tests and some others were never seen to fail without their fix, though their bugs' scripts were. `tests/slurm` was not run.
@@ -107,7 +109,7 @@ With the speed work, a second model found these less strict:
 | `partition_simulation.hpp` | The shape after a late order |
 | `test_timing.py` | Four orders of reads that had to fail were replaced. |
 | `test_shifts.py` | A replay's shifts are drawn, and no worker is really robbed. |
-| The fault tests, but for those of slow machines and of sitting out | They pass `--no-rebalance`. On a crowded machine the struck worker sometimes sat out, and then clocks rightly take 0.75 s to stop, where the tests allow 0.7. So no shift comes by chance. |
+| The fault tests, but for the storm of kills and those of slow machines and of sitting out | They pass `--no-rebalance`. On a crowded machine the struck worker sometimes sat out, and then clocks rightly take 0.75 s to stop, where the tests allow 0.7. So most no longer run the default mode, which a second model calls clearly narrower. They should choose their victim from the team instead. |
 
 One tolerance in the tests of `tcp`'s carried bytes went from 1e-6 to 1e-3. The edits of tests after 3a707764 had no second reader.
 

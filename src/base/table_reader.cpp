@@ -88,7 +88,7 @@ size_t TableReader::cut_row() {
   return 0;
 }
 
-[[gnu::flatten]] bool TableReader::next() {
+bool TableReader::next() {
   size_t cells = 0;
   while ((cells = cut_row()) == 0) {
     // A long row is not cut again for each piece of it.

@@ -242,7 +242,8 @@ def test_a_storm_of_kills_at_any_moment(stage, expected, seed):
     draw = random.Random(seed)
     stage.draw_lists(seed)
     machines = ["head", 0, 1, 2, 3]
-    stage.run(4, "--set", f"sync={draw.choice(['strict', 'causal'])}", "--set", "dilation=2000")
+    stage.run(4, "--set", f"sync={draw.choice(['strict', 'causal'])}", "--set", "dilation=2000",
+              rebalances=True)
     for _ in range(12):
         stage.reach()
         for _ in range(draw.randint(1, 3)):
