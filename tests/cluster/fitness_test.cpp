@@ -173,7 +173,8 @@ TEST_F(Fitness, the_last_worker_leaves_without_success_if_the_output_folder_lack
 class IdleKeeper : public Fitness {
  protected:
   void note_costs(EpochNumber, VirtualTime, VirtualTime, std::span<const EpochCosts> costs) override {
-    if (costs[0].awaited_s[1] > 0) stalls_s_.push_back(costs[0].awaited_s[1]);
+    const std::vector<float>& awaited_s = costs[0].awaited_s;
+    if (awaited_s.size() > 1 && awaited_s[1] > 0) stalls_s_.push_back(awaited_s[1]);
   }
   void stall(WallDuration time) {
     late_keepers_ = {1};
