@@ -5,4 +5,4 @@
 - **Cause:** the summary that was on disk was only stamped `aborted`.
 - **Fix:** it is written again with the final figures. If that fails too, it goes on saying `running`.
 - **Test:** `test_a_summary_that_has_ended_has_the_figures_of_its_tables`.
-- **Cost:** none. If the tables fail and their withdrawal fails too, the old summary is still stamped, since a full disk must be named.
+- **Cost:** none. [Several failures in a row](failures-in-a-row-leave-aborted-without-tables.md) were mended later.

@@ -39,7 +39,7 @@ int report_outcome(const Outcome& outcome, const Path& output) {
     fmt::print("Complete: {}. The results are in {}\n", outcome.reason, output.string());
     return kExitComplete;
   }
-  std::fprintf(stderr, "slowlight: aborted: %s\n", outcome.reason.c_str());
+  std::fprintf(stderr, "slowlight: %s\n", outcome.describe().c_str());
   if (outcome.status != Status::kFailed) {
     std::fprintf(stderr, "What was committed is kept. To go on: slowlight resume %s\n", output.c_str());
   } else if (exists(output / "crash/report.txt")) {

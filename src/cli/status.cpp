@@ -31,7 +31,7 @@ void print_json(const RunStatus& status, const nlohmann::json& summary) {
   }
   const Json json{{"state", status.state},
                   {"reason", status.reason},
-                  {"committed_ns", status.committed_ns},
+                  {"committed_ns", status.may_lack_commits ? Json() : Json(status.committed_ns)},
                   {"recoveries", status.recoveries},
                   {"spares", status.spares},
                   {"lookahead_ns", status.lookahead_ns ? Json(*status.lookahead_ns) : Json()},
@@ -42,8 +42,10 @@ void print_json(const RunStatus& status, const nlohmann::json& summary) {
 
 void print_table(const RunStatus& status) {
   fmt::print("{}{}{}\n", status.state, status.reason.empty() ? "" : ": ", status.reason);
-  fmt::print("committed up to {} ns; {} recoveries; {} spares\n", status.committed_ns, status.recoveries,
-             status.spares);
+  fmt::print("{}; {} recoveries; {} spares\n",
+             status.may_lack_commits ? "how far it is committed is not known while workers may bring more"
+                                     : fmt::format("committed up to {} ns", status.committed_ns),
+             status.recoveries, status.spares);
   if (status.partitions.empty()) return;
   constexpr std::string_view kRow = "{:>9}  {:<22} {:>8}  {:<7} {:>14} {:>14}\n";
   fmt::print(kRow, "partition", "address", "pid", "answers", "clock_ns", "next_ns");

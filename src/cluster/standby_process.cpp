@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -35,9 +34,8 @@ bool is_left_by_a_start(const std::string& name) { return name == "lock" || NewF
 
 // Empty if it has no summary.
 std::string shown(const Path& folder, const char* key) {
-  const auto summary = nlohmann::json::parse(std::ifstream(folder / "summary.json"), nullptr, false);
-  return summary.is_object() && summary.contains(key) && summary[key].is_string() ? summary.value(key, "")
-                                                                                  : "";
+  const nlohmann::json summary = summary_at_hand(folder);
+  return summary.contains(key) && summary[key].is_string() ? summary.value(key, "") : "";
 }
 
 // How the folder's run has ended, if that is for good.
@@ -136,7 +134,7 @@ class StandbyProcess final : private Follower::Network {
             term,
             options_.join_timeout > 0s ? std::optional(options_.join_timeout) : std::nullopt,
             [&ledger] { return ledger.calls().begun; },
-            status == "complete" || status == "aborted",
+            !status.empty() && status != "running",
             final_end_in(folder_, status)};
   }
 
@@ -312,6 +310,8 @@ Outcome run_standby(const StandbyOptions& options) {
                               .ended = verdict.end,
                               .interregnum = verdict.end ? std::nullopt : std::optional(verdict.interregnum),
                               .followed = verdict.followed});
+  outcome.is_detached |=
+      verdict.end && verdict.end->is_detached && outcome.status == Outcome::Status::kInterrupted;
   // What has ended the run may also keep its results from being written, as a full disk does.
   const bool was_cut_short = verdict.end && verdict.end->status != Outcome::Status::kComplete;
   if (!was_cut_short || outcome.status != Outcome::Status::kRefused) return outcome;

@@ -34,7 +34,7 @@ struct ReportedRun {
   void take_keys(const std::set<std::string>& varied);
 
   bool is_partial() const { return summary.at("status") == "running"; }
-  bool is_aborted() const { return summary.at("status") == "aborted"; }
+  bool is_aborted() const { return !is_partial() && summary.at("status") != "complete"; }  // or detached
 };
 
 // Of a run that is still going, what is committed. Its story is of `flow`, or else of the slowest. Throws

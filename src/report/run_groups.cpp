@@ -153,7 +153,8 @@ void label(std::vector<RunGroup>& groups, const std::vector<RunSettings>& settin
     if (run.is_aborted()) {
       std::erase_if(groups[i].label,
                     [](const LabelPart& part) { return part.key == kStatusKey || part.key == kRunKey; });
-      groups[i].label.push_back({kStatusKey, name_of(run.folder) + " (aborted)"});
+      groups[i].label.push_back(
+          {kStatusKey, fmt::format("{} ({})", name_of(run.folder), run.summary.value("status", ""))});
     } else if (run.is_partial() && std::ranges::count(labels[i], kStatusKey, &LabelPart::key) == 0) {
       groups[i].label.push_back({kStatusKey, "partial"});
     }

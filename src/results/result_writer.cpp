@@ -1,6 +1,5 @@
 #include "results/result_writer.hpp"
 
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "base/error.hpp"
@@ -23,7 +22,7 @@ constexpr size_t kLongOutputs = 4;  // drops, flows, host folders and the trace
 constexpr size_t kRecordsWorthThreads = 2000;
 
 const char* name_of(RunState::Status status) {
-  constexpr const char* kNames[] = {"running", "complete", "aborted"};
+  constexpr const char* kNames[] = {"running", "complete", "aborted", "detached"};
   return kNames[static_cast<size_t>(status)];
 }
 
@@ -43,7 +42,9 @@ void withdraw_closing_figures(Json& summary) {
 
 // Withdraws what an earlier end left in the folder.
 const Path& reopened(const Path& folder) {
-  if (exists(folder)) remove_drafts_of(folder / kSummaryName);
+  for (const char* name : {kSummaryName, kFileListName}) {
+    if (exists(folder)) remove_drafts_of(folder / name);
+  }
   if (exists(folder / kSummaryName)) restate_summary(folder, RunState::Status::kRunning, "");
   set_damaged_log_aside(folder);
   // These would describe other epochs than the files that now start afresh.
@@ -134,14 +135,15 @@ Json ResultWriter::summary_json(const RunState& state) const {
 }
 
 void restate_summary(const Path& folder, RunState::Status status, const std::string& reason) {
-  Json summary = Json::parse(std::ifstream(folder / kSummaryName), nullptr, false);
+  const Path path = folder / kSummaryName;
+  Json summary = Json::parse(exists(path) ? read_file(path) : "", nullptr, false);
   if (!summary.is_object()) summary = {{"format", kFormat}};
   const Json before = summary;
   summary["status"] = name_of(status);
   summary["reason"] = reason;
   if (status == RunState::Status::kRunning) withdraw_closing_figures(summary);
   // On a full disk, the results must go before there is room to write anything.
-  if (summary != before) replace_file_durably(folder / kSummaryName, text_of(summary));
+  if (summary != before) replace_file_durably(path, text_of(summary));
 }
 
 ResultWriter::ResultWriter(const Path& folder, const Experiment& experiment, ByteView description,

@@ -27,7 +27,7 @@ struct EpochTiming {
 
 // The part of summary.json that no segment holds.
 struct RunState {
-  enum class Status : uint8_t { kRunning, kComplete, kAborted };
+  enum class Status : uint8_t { kRunning, kComplete, kAborted, kDetached };
 
   Status status = Status::kRunning;
   std::string reason;  // why it ended or was aborted

@@ -171,7 +171,7 @@ std::string check_epochs(const Record& record) {
   if (end_ns != summary.virtual_ns) {
     throw BadRecord("the epochs end at {} ns, but the summary claims {} ns", end_ns, summary.virtual_ns);
   }
-  if (summary.status != "complete" && summary.status != "aborted")
+  if (summary.status != "complete" && summary.status != "aborted" && summary.status != "detached")
     throw BadRecord("the run is '{}'", summary.status);
   if (exists(record.folder / "flows.csv")) {
     for (TableReader row(record.folder / "flows.csv", "flow,src,dst,bytes,class,start_ns,fct_ns");

@@ -220,7 +220,7 @@ int64_t Loads::end_of_list_ns(const Settings& settings) const {
 
 bool Loads::may_lack_later_flows() const {
   const Summary& summary = record_.summary;
-  return summary.status == "aborted" && !is_burst_ && to_ns_ <= std::max(from_ns_, summary.virtual_ns);
+  return summary.status != "complete" && !is_burst_ && to_ns_ <= std::max(from_ns_, summary.virtual_ns);
 }
 
 void Loads::check_span(const Settings& settings) const {

@@ -238,9 +238,10 @@ def epochs_have_no_gap(timeline):
 
 def commits_stay(timeline):
     ends = [0] + [int(epoch["end_ns"]) for epoch in timeline.epochs]
-    for committed in sorted({status.get("committed_ns", 0) for status in timeline.statuses} - set(ends)):
+    known = [status for status in timeline.statuses if status["committed_ns"] is not None]
+    for committed in sorted({status["committed_ns"] for status in known} - set(ends)):
         yield f"the commit at {committed} ns was taken back"
-    started = [status["committed_ns"] for status in timeline.statuses if status["state"] != "starting"]
+    started = [status["committed_ns"] for status in known if status["state"] != "starting"]
     for earlier, later in pairwise(started):
         if later < earlier:
             yield f"status said that {earlier} ns were committed, and then {later}"

@@ -176,8 +176,14 @@ class Stage:
     def reach(self, ms=0.0):
         """Waits for a commit that is new, at least so far, and of the epoch that an outage struck. Commits
         can lag some epochs behind the clocks, and an epoch that the next fault takes back is timed afresh."""
-        known = max([ms * MS, self.struck_ns, *(status["committed_ns"] for status in self.statuses())])
-        self.wait_for_status(lambda now: now["state"] == "running" and now["committed_ns"] > known)
+        known = max([ms * MS, self.struck_ns, *(status["committed_ns"] or 0 for status in self.statuses())])
+        self.wait_for_status(lambda now: now["state"] == "running" and self.reached(now) > known)
+
+    def reached(self, status):
+        """`status` gives no figure while workers may bring more of a lost folder."""
+        if status["committed_ns"] is not None or not (self.output / "summary.json").exists():
+            return status["committed_ns"] or 0
+        return json.loads((self.output / "summary.json").read_text())["virtual_ns"]
 
     def signal(self, signum, *names):
         for name in names:
@@ -265,12 +271,10 @@ class Stage:
     def verify(self):
         return subprocess.run([SLOWLIGHT, "verify", self.output], timeout=PATIENCE_S).returncode
 
-    def assert_results_hold(self, expected, with_clocks=True, but=None):
-        """`but` names a check of the timeline that the caller makes in its own way."""
+    def assert_results_hold(self, expected, with_clocks=True):
         held = [check.report(*check.check_results(self.output, expected))]
         if with_clocks:
-            checked, broken = check.check_clocks(self.output, self.watched)
-            held.append(check.report(checked, {key: found for key, found in broken.items() if key[1] != but}))
+            held.append(check.report(*check.check_clocks(self.output, self.watched)))
         assert all(held) and self.verify() == 0, self.log()
         # On a whole network that is a deadlock, which the recovery has hidden.
         assert self.was_filtered or "all wait for each other" not in self.log(), self.log()

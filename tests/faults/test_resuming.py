@@ -70,8 +70,7 @@ def test_a_replaced_worker_joins_before_the_one_that_holds_the_lost_output_folde
     stage.kill(0)
     stage.boot(1)
     assert stage.exit_status() == 0, stage.log()
-    # Nothing told of the holder, so `status` has shown the shorter history meanwhile.
-    stage.assert_results_hold(expected, but="commits_stay")
+    stage.assert_results_hold(expected)
     ends = {int(row.split(",")[2]) for row in (stage.output / "epochs.csv").read_text().splitlines()[1:]}
     assert shown <= ends and "took" in events(stage).split("more of the run")[1]
 
@@ -90,13 +89,9 @@ def test_a_replaced_worker_waits_for_the_holder_of_the_lost_output_folder(stage,
     stage.wait_for(lambda: "looking for the workers' copies" in stage.log())
     time.sleep(late_s)
     stage.boot(1)
-    assert stage.exit_status() == 0, stage.log()
-    shown = [status["committed_ns"] for status in stage.statuses()]
-    if workers == 1 and shown != sorted(shown):
-        stage.assert_results_hold(expected, but="commits_stay")
-        assert re.search(r"took \d+ epochs(.*\n)+.*took \d+ epochs", events(stage)), "the holder is unheard"
-        pytest.xfail("status-shows-stale-history")
     stage.assert_promises_held(expected)
+    shown = [status["committed_ns"] for status in stage.statuses() if status["committed_ns"] is not None]
+    assert shown == sorted(shown)
 
 
 def test_status_does_not_go_back_to_the_summary_while_the_ledger_is_rebuilt(stage, expected):
@@ -109,7 +104,7 @@ def test_status_does_not_go_back_to_the_summary_while_the_ledger_is_rebuilt(stag
     (stage.output / "summary.json").write_bytes(behind)
     stage.resume(3)
     stage.wait_for(lambda: "looking for the workers' copies" in stage.log())
-    stage.wait_for_status(lambda now: now["state"] == "starting" and now["committed_ns"] > 0)
+    stage.wait_for_status(lambda now: now["state"] == "starting" and now["committed_ns"] is None)
     stage.boot(0, 1, 2)
     stage.assert_promises_held(expected)
 

@@ -195,11 +195,11 @@ def test_a_tie_freezes_the_run_until_the_cut_heals(stage, expected):
     assert_finishes(stage, expected)
 
 
-def test_a_tie_that_lasts_aborts_both_and_either_can_resume(stage, expected):
+def test_a_tie_that_lasts_ends_both_and_either_can_resume(stage, expected):
     tie(stage, "--join-timeout", "6s")
-    for name in ("head", "standby"):
+    for name, status in ("head", "aborted"), ("standby", "detached"):
         assert stage.exit_status(name) == 1
-        assert summary(stage, name)["status"] == "aborted" and "no majority" in summary(stage, name)["reason"]
+        assert summary(stage, name)["status"] == status and "no majority" in summary(stage, name)["reason"]
     stage.heal("head", 0)
     stage.resume(3)
     assert_finishes(stage, expected, "head")
@@ -290,6 +290,7 @@ def test_ctrl_c_ends_the_whole_run(stage):
     stage.signal(signal.SIGINT, "head")
     assert [stage.exit_status(name) for name in ("head", "standby", 0, 1)] == [1] * 4
     assert "taking over" not in stage.log("standby") and "SIGINT" in summary(stage, "standby")["reason"]
+    assert summary(stage, "standby")["status"] == "aborted"
 
 
 def test_a_standby_follows_a_standby_and_a_restarted_worker_finds_it(stage, expected):

@@ -272,16 +272,20 @@ RunStatus ask_status(const Path& output) {
   const bool has_coordinator = holder.has_value();
   const bool has_standby =
       holder == LocalDisk::Holder::kStandby;  // so roster and summary are an earlier holder's
+  // First, since `resume` says the same in the roster before it stores the record.
+  const bool is_lost = !has_standby && !folder.status_of(kStartingFile) && !ledger.status_of(kRunFile);
   RunStatus status;
   const auto roster = has_standby ? std::nullopt : survey(folder, status.partitions);
   read_summary(output, status);
   catch_up(ledger, status, has_coordinator);
-  const bool has_ended = status.state == "complete" || (status.state == "aborted" && !has_standby);
+  const bool was_cut_short = status.state == "aborted" || status.state == "detached";
+  const bool has_ended = status.state == "complete" || (was_cut_short && !has_standby);
   if (has_ended && !(has_coordinator && !has_standby && folder.read_whole(kRosterFile))) {
     status.partitions.clear();
     return status;
   }
   status.state = roster ? roster->state : "starting";
+  status.may_lack_commits = is_lost || (roster && roster->may_lack_commits);
   status.reason.clear();
   if (status.state == "frozen") status.reason = "the workers are being called to take new shares";
   if (roster && !roster->hindrance.empty()) status.reason = roster->hindrance;

@@ -35,12 +35,14 @@ struct Roster {
   std::vector<MachineInfo> partitions;
   std::vector<PartitionId> idle, vacant;  // those that sit out, and of those the ones whose workers are lost
   uint32_t spares = 0;
-  std::string secret;       // opens Service::kStatus only, for this run only; unrelated to the token
-  Incarnation incarnation;  // in which the partitions were given out
-  std::string hindrance;    // that only the coordinator knows of
+  std::string secret;             // opens Service::kStatus only, for this run only; unrelated to the token
+  Incarnation incarnation;        // in which the partitions were given out
+  std::string hindrance;          // that only the coordinator knows of
+  bool may_lack_commits = false;  // the ledger was lost, and a disk with more of it may yet join
 
   void serialize(auto& archive) {
-    archive(state, lookahead, partitions, idle, vacant, spares, secret, incarnation, hindrance);
+    archive(state, lookahead, partitions, idle, vacant, spares, secret, incarnation, hindrance,
+            may_lack_commits);
   }
 };
 
@@ -56,6 +58,7 @@ struct RunStatus {
   std::string state;
   std::string reason;  // why it is frozen, or why it ended
   int64_t committed_ns = 0;
+  bool may_lack_commits = false;  // so how far the run is committed is not known
   uint32_t recoveries = 0;
   uint32_t spares = 0;
   std::optional<int64_t> lookahead_ns;

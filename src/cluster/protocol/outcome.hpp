@@ -18,6 +18,10 @@ struct Outcome {
   Status status = Status::kAborted;
   std::string reason;
   bool keeps_state = false;  // although it has failed, since no program did that
+  bool is_detached = false;  // only a standby's copy has ended, and the run may have gone on
+
+  // Of one that is neither complete nor refused.
+  std::string describe() const { return (is_detached ? "detached: " : "aborted: ") + reason; }
 
   bool ends_for_good() const {
     return status == Status::kComplete || (status == Status::kFailed && !keeps_state);

@@ -104,6 +104,11 @@ bool Resumer::is_settled() const {
   return stage_ == Stage::kWatching && !round_ && !unchecked_ && !has_news();
 }
 
+bool Resumer::has_heard_all() const {
+  return is_settled() &&
+         (age_ >= policy_.join_timeout || (failed_.empty() && listener_.latecomers() == Latecomers::kNone));
+}
+
 bool Resumer::may_start() const {
   return stage_ == Stage::kWatching &&
          (trusted_epochs_ || is_settled() || (round_ && since_round_ > policy_.failure_timeout) ||
@@ -111,6 +116,7 @@ bool Resumer::may_start() const {
 }
 
 void Resumer::tick(WallDuration elapsed) {
+  age_ += elapsed;
   since_round_ += elapsed;
   if (stage_ == Stage::kWaiting) waited_ += elapsed;
   if (round_) {

@@ -85,6 +85,8 @@ class Resumer final : private DiskReader {
 
   // Every worker that is here has been asked, and nothing more came of it.
   bool is_settled() const;
+  // The same, and no other can join, or --join-timeout has passed since it began.
+  bool has_heard_all() const;
   // Not for safety, since the choice stays open: a start before the answers may only be wasted.
   bool may_start() const;
 
@@ -129,6 +131,7 @@ class Resumer final : private DiskReader {
   bool has_looked_ = false;
   std::string halted_for_;  // why it last halted a coordinator; empty if it never has
   std::shared_ptr<Round> round_;
+  WallDuration age_{};
   WallDuration waited_{};       // for what is missing
   WallDuration since_round_{};  // began or ended
   std::set<WorkerId> answered_;

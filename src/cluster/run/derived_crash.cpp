@@ -1,4 +1,6 @@
 // The part of DerivedResults that looks after crash/.
+#include <unistd.h>
+
 #include "cluster/run/copy_tree.hpp"
 #include "cluster/run/derived_results.hpp"
 #include "cluster/run/old_results.hpp"
@@ -6,10 +8,17 @@
 
 namespace slowlight {
 
-void DerivedResults::remove_old_crash(const History& history) {
-  if (!std::exchange(holds_old_crash_, false)) return;
-  if (const Path aside = remove_crash_report(path_ / "crash", ledger(), history); !aside.empty())
+// A report that `is_replaced` stays until the new one takes its place, so that a kill leaves one of them.
+void DerivedResults::remove_old_crash(const History& history, bool is_replaced) {
+  const Path crash = path_ / "crash";
+  if (!std::exchange(holds_old_crash_, false) || !fs::is_directory(crash)) return;
+  if (const Path aside = remove_hosts_of_crash(crash, ledger(), history); !aside.empty())
     notify_(fmt::format("crash/ held files that the run did not write. They are now in {}", aside.string()));
+  for (const char* name : {"report.txt", "segment", "pins"}) {
+    remove_drafts_of(crash / name);
+    if (!is_replaced) fs::remove(crash / name);
+  }
+  rmdir(crash.c_str());
 }
 
 void DerivedResults::record_crash(const supervisor::HostFailure& failure, const Segment& epoch,
@@ -17,7 +26,7 @@ void DerivedResults::record_crash(const supervisor::HostFailure& failure, const 
   needs_all_epochs_ = true;
   if (!has_begun_) derive(tidy_ledger(), 0);
   make_whole();
-  remove_old_crash(history_);
+  remove_old_crash(history_, /*is_replaced=*/true);
   const Path crash = path_ / "crash";
   const std::string host = fmt::format("h{}", failure.host);
   RoomWait::make_folders(crash);
@@ -36,8 +45,8 @@ void DerivedResults::record_crash(const supervisor::HostFailure& failure, const 
   apply_file_ops(crash, ops);
   const Bytes segment = pack_segment(epoch);  // this and the pins are for `replay`
   if (is_private_segment(segment)) fs::permissions(crash, fs::perms::owner_all);
-  replace_file(crash / "segment", segment);
-  replace_file(crash / "pins", encode(pins));
+  replace_file_durably(crash / "segment", segment);
+  replace_file_durably(crash / "pins", encode(pins));
 
   const Topology topology(run_.inputs().experiment.topology);
   const bool is_host = failure.host < topology.hosts();
@@ -54,7 +63,7 @@ void DerivedResults::record_crash(const supervisor::HostFailure& failure, const 
   identity_is_stale_ = true;
   if (const std::string remarks = writer_->remarks(); !remarks.empty()) report += '\n' + remarks;
   if (!failure.backtrace.empty()) report += "\nbacktrace:\n" + failure.backtrace;
-  replace_file(crash / "report.txt", report);
+  replace_file_durably(crash / "report.txt", report);
   sync_tree(crash);
 }
 

@@ -67,6 +67,7 @@ void DerivedResults::derive(const History& history, uint32_t recoveries) {
   is_closed_ = false;
   may_hold_leftovers_ = run_.may_hold_leftovers();
   fs::remove(path_ / kStartingFile);
+  remove_drafts_of(path_ / kIdentityFile);
   holds_old_crash_ = fs::exists(path_ / "crash");
   if (!crash_report_stands(path_ / "crash", history)) remove_old_crash(history);
   folder_.mark().note_results_of([&] {
@@ -92,9 +93,9 @@ void DerivedResults::give_up(const std::string& reason) {
 
 void DerivedResults::close() {
   if (has_begun_) try {
-      is_closed_ = true;
       finish(RunState::Status::kAborted);
       publish_summary(state_);
+      is_closed_ = true;
     } catch (const std::exception&) {  // The next start writes them all again.
     }
   has_begun_ = is_torn_ = false;
@@ -315,14 +316,19 @@ void DerivedResults::finish_with_fewer_epochs() {
   }
 }
 
-// Not even the closing tables of an empty run fit, so the summary must not speak of any epoch.
-void DerivedResults::withdraw_results() try {
+// A summary that tells an end must be that of the tables beside it. So if even one of no epochs cannot be
+// written, the last goes on saying `running`, as after a kill.
+void DerivedResults::withdraw_results(const RunState& state) {
   History none = history_;
   none.epochs = {};
   start_afresh(none);
   publish_summary({});
-} catch (const std::exception& error) {
-  notify_(error.what());
+  try {
+    publish_summary(state);
+  } catch (const std::exception&) {  // The disk works, and has no room for the closing tables.
+    start_afresh(none);
+    restate_summary(path_, state.status, state.reason);
+  }
 }
 
 std::string DerivedResults::conclude(RunState state, const std::function<void()>& mend) {
@@ -343,6 +349,13 @@ std::string DerivedResults::conclude(RunState state, const std::function<void()>
     state.skew_bound = state_.skew_bound;
   }
   std::exception_ptr failure;
+  const auto fail = [&](std::exception_ptr error) {
+    failure = std::move(error);
+    if (state.status != RunState::Status::kComplete) return;
+    state.status = RunState::Status::kAborted;
+    state.reason = describe(failure);
+  };
+  bool are_finished = false;
   try {
     try {
       mend();
@@ -350,37 +363,35 @@ std::string DerivedResults::conclude(RunState state, const std::function<void()>
         const std::string lack = fmt::format("the tables were being written again, and reach only {}",
                                              show_instant(history_.end()));
         notify_(lack);
-        const bool has_ended =
-            std::exchange(state.status, RunState::Status::kAborted) == RunState::Status::kComplete;
-        state.reason = (has_ended ? "interrupted" : state.reason) + "; " + lack;
-        if (has_ended) failure = std::make_exception_ptr(Error("interrupted"));
+        if (state.status == RunState::Status::kComplete) fail(std::make_exception_ptr(Error("interrupted")));
+        state.reason += "; " + lack;
       }
       if (state.status == RunState::Status::kComplete && epochs_written_ != history_.epochs.size())
         throw Error("the results could not be written");
       remove_strays(ledger(), history_);
-    } catch (const std::exception& error) {
-      failure = std::current_exception();
-      if (std::exchange(state.status, RunState::Status::kAborted) == RunState::Status::kComplete)
-        state.reason = error.what();
+    } catch (const std::exception&) {
+      fail(std::current_exception());
       finish_with_fewer_epochs();
     }
+    are_finished = true;
     state.wall_s = run_.shown().final_wall_s.value_or(state.wall_s + to_seconds(wall_now() - start));
     state.cpu_s = run_.shown().final_cpu_s.value_or(state.cpu_s + thread_cpu_seconds() - start_cpu_s);
     spare_descriptors_.clear();
     ledger().remove(kReserveFile);
     publish_summary(state);
     laps_->note("for the summary");
-  } catch (const std::exception& error) {
+  } catch (const std::exception&) {
+    fail(std::current_exception());
     flows_left_ = 0;
     spare_descriptors_.clear();
     folder_.check_in_place();
     ledger().remove(kReserveFile);
-    if (std::exchange(state.status, RunState::Status::kAborted) != RunState::Status::kAborted)
-      state.reason = error.what();
-    // The summary that is there may be of an earlier epoch than the tables.
-    failure ? withdraw_results() : publish_summary(state);
-    restate_summary(path_, state.status, state.reason);
-    throw;
+    try {
+      if (!are_finished) throw;
+      publish_summary(state);
+    } catch (const std::exception&) {
+      withdraw_results(state);
+    }
   }
   if (failure) std::rethrow_exception(failure);
   return state.status == RunState::Status::kComplete ? writer_->closing_table() : writer_->remarks();

@@ -50,7 +50,7 @@ class DerivedResults final : public ResultSink {
   LocalDisk& ledger() { return folder_.ledger(); }
   Identity identity() const;
   void publish_summary(RunState state);
-  void remove_old_crash(const History& history);
+  void remove_old_crash(const History& history, bool is_replaced = false);
   bool is_out_of_time() const;
   WrittenNames written_names(const History& next, const std::function<void()>& before_each);
   void clear_host_folders(const History& next, const WrittenNames& written);
@@ -61,7 +61,7 @@ class DerivedResults final : public ResultSink {
   void make_whole();
   bool finish(RunState::Status status);  // Returns whether they have all epochs.
   void finish_with_fewer_epochs();
-  void withdraw_results();
+  void withdraw_results(const RunState& state);
   // Derives all files again if something else has changed one. Returns whether it did.
   bool mend();
   void add_epoch(const Manifest& manifest, const Segment& epoch);

@@ -19,7 +19,6 @@ namespace slowlight {
 
 // In an output folder.
 inline constexpr const char* kLockPath = "committed/lock";
-inline constexpr const char* kStartingFile = ".starting";  // until a new run's record is stored
 
 // Any thread may use it.
 class FolderMark {

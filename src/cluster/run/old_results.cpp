@@ -1,7 +1,5 @@
 #include "cluster/run/old_results.hpp"
 
-#include <unistd.h>
-
 #include "earlier/segments.hpp"
 
 namespace slowlight {
@@ -30,18 +28,14 @@ bool crash_report_stands(const Path& crash, const History& history) {
   }
 }
 
-Path remove_crash_report(const Path& crash, ReadableDisk& ledger, const History& history) {
-  if (!fs::is_directory(crash)) return {};
+Path remove_hosts_of_crash(const Path& crash, ReadableDisk& ledger, const History& history) {
   WrittenNames written = names_written_by(ledger, {&history});
   try {
     written.add(earlier::unpack_any_segment(read_file(crash / "segment")));
   } catch (const std::exception&) {  // What that epoch wrote is then set aside too.
   }
   written.remove_from(crash, fs::exists(crash / "report.txt"));  // That is written last.
-  Path aside = set_aside(crash, host_folders_in(crash));
-  for (const char* name : {"report.txt", "segment", "pins"}) fs::remove(crash / name);
-  rmdir(crash.c_str());
-  return aside;
+  return set_aside(crash, host_folders_in(crash));
 }
 
 }  // namespace slowlight

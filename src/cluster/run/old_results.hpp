@@ -16,7 +16,7 @@ WrittenNames names_written_by(
 // Whether it was finished, and tells of a failure that `history` has not got past.
 bool crash_report_stands(const Path& crash, const History& history);
 
-// Returns where the other files of its hosts' folders were set aside. Empty if there were none.
-Path remove_crash_report(const Path& crash, ReadableDisk& ledger, const History& history);
+// Returns where their other files were set aside. Empty if there were none.
+Path remove_hosts_of_crash(const Path& crash, ReadableDisk& ledger, const History& history);
 
 }  // namespace slowlight

@@ -47,7 +47,7 @@ bool holds_nothing(const Path& folder) {
   const std::vector<std::string> names = disk.list("");
   const bool was_starting = std::ranges::count(names, kStartingFile) > 0;
   const auto is_left = [&](const std::string& name) {
-    return name == kLedgerFolder || name == kStartingFile || (was_starting && name == kRosterFile);
+    return name == kLedgerFolder || name == kStartingFile || name == kRosterFile;
   };
   return std::ranges::all_of(names, is_left) &&
          std::ranges::all_of(disk.list(kLedgerFolder), [&](const std::string& name) {
@@ -140,8 +140,9 @@ bool OutputFolder::await_room() {
   return room_.refusals() > refusals;
 }
 
-void OutputFolder::write_roster(const Roster& roster) {
+void OutputFolder::write_roster(Roster roster) {
   check_in_place();
+  roster.may_lack_commits = may_lack_commits;
   const Path passing = path_ / kPassingRosterFile;
   has_roster_ = true;
   const Bytes bytes = seal(encode(roster));

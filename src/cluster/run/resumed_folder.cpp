@@ -77,7 +77,10 @@ bool ResumedFolder::lock() {
   const auto run = load_run(folder_.ledger());
   if (run) require_named(run->id);
   // `status` is to say `starting` until the folder knows again what is committed, which its summary does not.
-  if (!run) folder_.remove_roster();
+  LocalDisk output(path_);
+  const auto earlier = load_record<Roster>(output, kRosterFile);
+  folder_.may_lack_commits = !run || (earlier && earlier->may_lack_commits);
+  if (!run) folder_.write_roster({.state = "starting"});
   return run.has_value();
 }
 

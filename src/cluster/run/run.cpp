@@ -147,7 +147,8 @@ void Run::begin_results() {
       });
 }
 
-// A resumed run keeps the results that it has until it is known to go on, and can replace them.
+// A resumed run keeps the results that it has until it is known to go on, and can replace them. Those of a
+// failure stand until it fails again, or gets further.
 void Run::follow_coordinator() {
   if (is_ending() && coordinator_->outcome().status != Status::kComplete) inputs_->give_up();
   inputs_->watch(surroundings_.policy.failure_timeout, log_);
@@ -156,7 +157,7 @@ void Run::follow_coordinator() {
   if (backlog_ != Work::kNone || doubts_folder() || (verdict && verdict->status == Status::kRefused) ||
       (has_ended ? coordinator_->outcome().status == Status::kRefused : !coordinator_->has_run()))
     return;
-  if (!coordinator_->has_run() && contents_.shown().has_crashed_after(coordinator_->history())) return;
+  if (contents_.shown().has_crashed_after(coordinator_->history())) return;
   if (contents_.shown().is_covered_by(coordinator_->history())) begin_results();
 }
 
@@ -194,6 +195,7 @@ void Run::tick(WallDuration elapsed) {
     surroundings_.progress.show(fmt::format("completing flows.csv: {} flows are left", flows));
   if (state_.is<course::Concluding>()) roster_.update_at_end(lack_of_room_);
   if (!state_.is<course::Running>()) return;
+  if (resumer_ && resumer_->has_heard_all()) folder_.may_lack_commits = false;
   coordinator_->set_hindered(!lack_of_room_.empty());
   roster_.update(*coordinator_, lack_of_room_.empty() ? inputs_->hindrance() : lack_of_room_);
   if (!job_.quiet && surroundings_.progress.is_due()) {
@@ -260,13 +262,15 @@ void Run::conclude(Outcome outcome, bool was_complete) {
     });
   }
   if (outcome.status == Status::kRefused) return leave(outcome);
-  if (outcome.status != Status::kComplete) log_.record("aborted: " + outcome.reason);
+  if (outcome.status != Status::kComplete) log_.record(outcome.describe());
   const Spent spent = coordinator_->spent();
   const Division& division = coordinator_->assignment().division();
   // The results of a run that had ended stand, whatever else is amiss.
   const bool complete =
       outcome.status == Status::kComplete || (was_complete && outcome.status == Status::kFailed);
-  const RunState state{.status = complete ? RunState::Status::kComplete : RunState::Status::kAborted,
+  const RunState state{.status = complete              ? RunState::Status::kComplete
+                                 : outcome.is_detached ? RunState::Status::kDetached
+                                                       : RunState::Status::kAborted,
                        .reason = complete ? *coordinator_->history().epochs.back().ending : outcome.reason,
                        .wall_s = spent.wall_s,
                        .setup_s = spent.setup_s,

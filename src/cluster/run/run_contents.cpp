@@ -1,6 +1,5 @@
 #include "cluster/run/run_contents.hpp"
 
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "cluster/inputs/reserve.hpp"
@@ -106,9 +105,9 @@ void RunContents::open(History& history, std::span<ReadableDisk* const> workers,
   inputs_ = decode_inputs(history.run.inputs);
   inputs_.cut = job.cut;
   model_ = model_of(inputs_, history);
-  const auto summary = nlohmann::json::parse(std::ifstream(path_ / "summary.json"), nullptr, false);
+  const nlohmann::json summary = summary_at_hand(path_);
   bool was_complete = false;
-  if (summary.is_object()) {
+  if (!summary.empty()) {
     shown_ = {summary.value("virtual_ns", int64_t{0}), summary.value("status", "") == "running",
               summary.value("status", "") == "aborted" && fs::exists(path_ / "crash/report.txt"),
               summary.value("recoveries", 0U)};

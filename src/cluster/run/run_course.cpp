@@ -22,8 +22,8 @@ const History& RunCourse::begin(History history) {
   if (leader()) leader()->on_run_known(history.run.id);
   if (job_.ended && !history.is_complete()) {
     const bool is_behind = job_.ended->status == Status::kComplete;
-    end = {Status::kAborted,
-           is_behind ? "the run was over before this standby had all of it" : job_.ended->reason};
+    end = {.reason = is_behind ? "the run was over before this standby had all of it" : job_.ended->reason,
+           .is_detached = is_behind || job_.ended->is_detached};
   }
   make_coordinator({.policy = policy_,
                     .workers = job_.workers,

@@ -54,6 +54,11 @@ void Follower::disconnect(const std::string& cause) {
 }
 
 void Follower::end(Outcome outcome) {
+  outcome.is_detached = !has_won();
+  decide(std::move(outcome));
+}
+
+void Follower::decide(Outcome outcome) {
   if (line()) network_.send(note::Resign{});
   if (!state_.is<Decided>()) hang_up(Decided{});
   if (auto& end = state_.in<Decided>()->end; !end) end = std::move(outcome);
@@ -97,7 +102,7 @@ void Follower::store_office() {
 
 void Follower::on_welcome(note::Welcome welcome) {
   // That coordinator has this run, and is behind. To follow it would take a finished folder apart.
-  if (settings_.final_end) return end(*settings_.final_end);
+  if (settings_.final_end) return decide(*settings_.final_end);
   if (welcome.term != office_.term) ballot_.reset();
   if (state_.is<Connected>()) state_.move_to(Welcomed{*line()});
   office_ = {welcome.term, line()->coordinator};
@@ -145,7 +150,7 @@ void Follower::on_note(Note note) {
   if (auto* welcome = std::get_if<note::Welcome>(&note)) {
     on_welcome(std::move(*welcome));
   } else if (auto* last = std::get_if<note::End>(&note)) {
-    end(std::move(last->outcome));
+    decide(std::move(last->outcome));
   } else if (!state_.is<Welcomed>()) {
     return;
   } else if (const auto* beat = std::get_if<note::Beat>(&note)) {

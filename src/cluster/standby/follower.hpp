@@ -84,6 +84,7 @@ class Follower {
 
   void on_vote(const message::Vote& vote);
   void tick(WallDuration elapsed);
+  // For a reason of its own. Unless it has won the vote, that says nothing about the run.
   void end(Outcome outcome);
 
   // To a `resume` with another token: the term under which the run goes on here. If it cannot, this standby
@@ -100,6 +101,7 @@ class Follower {
  private:
   following::Connected* line();  // null unless it has one
   bool is_led() const;           // and not called upon
+  void decide(Outcome outcome);
   void on_welcome(note::Welcome welcome);
   void on_beat(const note::Beat& beat);
   void await_leases(WallDuration delay);

@@ -21,6 +21,7 @@ namespace slowlight {
 
 // In the output folder.
 inline constexpr const char* kLedgerFolder = "committed";
+inline constexpr const char* kStartingFile = ".starting";  // until a new run's record is stored
 inline constexpr const char* kBlobFolder = "files";  // in the ledger, and in a worker's folder for a run
 inline constexpr const char* kRunFile = "run";       // in the ledger
 

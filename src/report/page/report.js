@@ -56,9 +56,10 @@ function addRuns(main, {scenarios, missing}) {
           `Partial: ${folder} has not ended. Its figures show the first ${
               rounded(summary.virtual_ns / 1e6)} ms${flows}.`);
     }
-    if (summary.status === 'aborted')
+    if (['aborted', 'detached'].includes(summary.status))
       add(main, 'p',
-          `${folder} is aborted, so it is in no figure of flows’ or jobs’ times. The other figures mark it.`);
+          `${folder} is ${summary.status}, so it is in no figure of flows’ or jobs’ times. ` +
+              'The other figures mark it.');
     [...summary.warnings, ...series_warnings].forEach(
         warning => add(main, 'p', `Warning for ${folder}: ${warning}`));
   }

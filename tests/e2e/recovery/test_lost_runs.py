@@ -2,10 +2,11 @@
 import re
 import shutil
 
+import pytest
 import yaml
 
 from harness import PATIENCE_S, Output, slowlight, wait_until
-from machines import WITH_TOKEN, while_alive
+from machines import WITH_TOKEN, status, while_alive
 from rebuilding import ONE, Site, contents, endless, interrupted, manifests, saying
 
 
@@ -153,3 +154,22 @@ def test_a_folder_s_results_tell_its_run_from_another_of_its_path(lab):
     shutil.rmtree(interrupted(lab, path, *state, settings=endless("echo try")).path)
     shutil.rmtree(kept / "committed")
     assert resume_for_a_while(lab, kept.rename(path), *state) == "real"
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_status_gives_no_figure_while_workers_may_bring_more_of_a_lost_folder(lab, is_killed):
+    site = Site(lab)
+    output = site.launch([0], 3)
+    site.lose_folder()
+    site.go_on([0])
+    site.hear("new progress")
+    if is_killed:
+        output.process.kill()
+        output.process.wait()
+        site.go_on([], workers=1)
+        site.hear("new progress")
+    assert status(output)["committed_ns"] is None and "not known" in slowlight("status", output.path).stdout
+    site.stop()
+    site.lose_folder()
+    site.go_on([0], "--join-timeout", "2s")
+    while_alive(output, lambda: status(output).get("committed_ns"))

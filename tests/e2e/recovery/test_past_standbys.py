@@ -249,3 +249,23 @@ def test_a_takeover_waits_on_if_its_first_worker_cannot_list_its_disk(lab):
     pair.add(1, join=pair.other)
     wait_until(lambda: stored.exists() or pair.copy.process.poll())
     assert stored.exists()
+
+
+def test_a_standby_that_misses_the_end_does_not_call_the_run_aborted(lab):
+    pair = Pair(lab)
+    head = pair.start({**ENDLESS, "stop": "3s"}, 1, "--failure-timeout", "2s", alone=True)
+    pair.copy.process = lab.spawn("standby", "--join", pair.address, "--listen", pair.other, "-o",
+                                  pair.copy.path, "--join-timeout", "3s", env=WITH_TOKEN)
+    while_alive(pair.copy, (pair.copy.path / "committed/run").exists)
+    pair.add(0)
+    while_alive(head, lambda: "is following" in events(head))
+    pair.copy.process.send_signal(signal.SIGSTOP)
+    assert head.process.wait(PATIENCE_S) == 0
+    pair.copy.process.send_signal(signal.SIGCONT)
+    assert pair.copy.process.wait(PATIENCE_S) == 1
+    assert pair.copy.summary["status"] == status(pair.copy)["state"] == "detached"
+    assert "aborted" not in log_of(head) + events(pair.copy)
+    slowlight("verify", pair.copy.path)
+    slowlight("report", pair.copy.path, "-o", lab.path / "report.html")
+    slowlight("resume", pair.copy.path, "--threads", 1)
+    assert (pair.copy.summary["status"], pair.copy.digest) == ("complete", head.digest)
