@@ -93,8 +93,12 @@ def assert_outlives_a_kill_and_a_move(lab, settings):
     """And many shifts. The experiment must last well over 2 ms."""
     expected = results(lab.run(settings))
     output = lab.start({**settings, "dilation": 700}, "--local", 3, "--threads", 1, *BRISK, env=shifting(1))
-    kill(*await_progress(output, MS))  # since any one may be sitting out
-    kill(await_progress(output, 2 * MS, recoveries=1)[-1], signum=signal.SIGTERM)
+    workers, kills = await_progress(output, MS), 0
+    while "restoring" not in events(output):  # which the loss of one that sits out does not need
+        kill(next(filter(is_alive, workers)))
+        kills += 1
+        workers = await_progress(output, MS, recoveries=kills)
+    kill(await_progress(output, 2 * MS)[-1], signum=signal.SIGTERM)
     while_alive(output, lambda: "has left" in events(output))
     assert_whole(output, expected)
     assert "restoring the checkpoint" in events(output)

@@ -56,8 +56,7 @@ class Ordeal:
 
     def __init__(self, stage, load, workers, seconds, *options):
         self.stage, self.load, self.shown = stage, load, []
-        stage.run(workers, *load, "--set", f"dilation={seconds * 1000 / LENGTH_MS}", *options,
-                  rebalances=True)
+        stage.run(workers, *load, "--set", f"dilation={seconds * 1000 / LENGTH_MS}", *options)
 
     def reach(self, share):
         self.stage.reach(share * LENGTH_MS)

@@ -8,6 +8,7 @@ import secrets
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import time
@@ -26,6 +27,8 @@ SLOWLIGHT = BUILD / "slowlight"
 MS = 1_000_000
 PATIENCE_S = 300  # only ends a hang
 SETTLE_S = 0.7  # for the window that a fault strikes to be finished and seen
+MISSED_S = 0.75  # after which a worker that sits out is missed
+NEVER_NS = 2**62 // 1000
 
 EXPERIMENT = (HERE / "experiment.yaml", "--set", "variant=quick", "--set", f"folder={BUILD}/tests/guests")
 # Paced, so that the faults find the run still going on the fastest machine.
@@ -35,6 +38,7 @@ RIDDEN_OUT_S = 2
 TIMEOUT_S = 4
 TIMEOUT = ("--failure-timeout", f"{TIMEOUT_S}s")
 PATIENT = ("--failure-timeout", "60s")
+ALL_PLAY = "--no-rebalance"  # for cuts between given workers, since one that sits out needs no links
 
 
 def undisturbed(output, *settings):
@@ -55,6 +59,7 @@ class Stage:
         self.was_filtered = False
         self.rhythm = BRISK
         self.wrapper = ()  # a command that starts the workers and the coordinator
+        self.silenced = ()  # the machines that were last paused or cut off
         self.struck_ns = 0  # the clock in the last outage that was ridden out
         self.threads, self.cores = {}, {}  # of the workers that have not one thread, on any core
         if networked:
@@ -129,10 +134,8 @@ class Stage:
         if seed % 2:
             self.env["SLOWLIGHT_TEST_WITHOUT"] = "list_files"
 
-    def run(self, workers, *options, rebalances=False):
-        """All play, unless it `rebalances`. On a crowded machine one might sit out, and miss its fault."""
+    def run(self, workers, *options):
         self.boot(*range(workers))
-        options += () if rebalances else ("--no-rebalance",)
         self._coordinate(workers, "run", *EXPERIMENT, *PACED, "-o", self.output, *options)
 
     def stand_by(self, name, folder=None, *options, wrapper=()):
@@ -185,7 +188,23 @@ class Stage:
             return status["committed_ns"] or 0
         return json.loads((self.output / "summary.json").read_text())["virtual_ns"]
 
+    def sits_out(self, name):
+        clocks = self.disk(name).glob(f"clock-{self.running[name].pid}-*")
+        return any(struct.unpack_from("<qq", path.read_bytes())[1] >= NEVER_NS for path in clocks)
+
+    def pause_a_member(self, *candidates):
+        """Returns the first that has a partition. It is looked at in its pause, so that it still has."""
+        while True:
+            for name in candidates:
+                self.signal(signal.SIGSTOP, name)
+                os.waitid(os.P_PID, self.running[name].pid, os.WSTOPPED | os.WNOWAIT)
+                if not self.sits_out(name):
+                    return name
+                self.signal(signal.SIGCONT, name)
+            self.reach()
+
     def signal(self, signum, *names):
+        self.silenced = names
         for name in names:
             self.running[name].send_signal(signum)
 
@@ -228,6 +247,7 @@ class Stage:
 
     def cut(self, name, hooks=("input", "output"), peers=None):
         """Loses what a machine gets (input) or sends (output), from or to `peers` or all."""
+        self.silenced = name,
         for hook in hooks:
             side = "saddr" if hook == "input" else "daddr"
             for address in map(self.ip, peers) if peers else ["192.168.0.0/24"]:
@@ -251,14 +271,19 @@ class Stage:
     def outage(self, what, seconds, after=SETTLE_S, for_good=False, **marks):
         """Lets a fault last, and notes that no clock may move from `after` on.
 
+        Workers that sit out own no clock, so if only they are struck, they must be missed first.
         If a worker is lost `for_good`, the run may begin anew without it, but only after the pause that is
         always ridden out.
         """
         if for_good:
             marks["may_be_given_up"] = time.time() + RIDDEN_OUT_S
         time.sleep(after)
+        if self.silenced and all(map(self.sits_out, self.silenced)):
+            marks["sat_out"] = True
+        late = MISSED_S if "sat_out" in marks and after == SETTLE_S else 0
+        time.sleep(late)
         start = time.time()
-        time.sleep(seconds)
+        time.sleep(max(seconds - late, 0))
         with open(self.watched / "outages.jsonl", "a") as file:
             print(json.dumps({"what": what, "from": start, "to": time.time(), **marks}), file=file)
         if marks.get("ridden_out"):

@@ -15,7 +15,7 @@ import pytest
 import check
 from disks import fill
 from record import rows
-from stage import PATIENT, TIMEOUT, TIMEOUT_S
+from stage import ALL_PLAY, PATIENT, TIMEOUT, TIMEOUT_S
 
 
 @pytest.fixture(params=["500", "3"], ids=["unjoined", "joined"])
@@ -52,10 +52,10 @@ def test_short_pauses_and_cuts_cost_no_recovery(stage, expected):
 @pytest.mark.parametrize("hooks", [["input"], ["output"], ["input", "output"]], ids="-".join)
 @pytest.mark.parametrize("peers", [None, [0], [0, 2, 3], ["head"]], ids=["all", "one", "workers", "head"])
 def test_a_long_cut_that_heals_after_the_recovery(stage, expected, hooks, peers):
-    stage.run(4, *TIMEOUT)
+    is_silent = peers in (None, ["head"])
+    stage.run(4, *TIMEOUT, *([] if is_silent else [ALL_PLAY]))
     stage.reach(1)
     stage.cut(1, hooks, peers)
-    is_silent = peers in (None, ["head"])
     stage.outage("1 cut", 2, for_good=is_silent, only_links=not is_silent)
     stage.wait_for_status(lambda now: now["recoveries"] > 0)
     stage.reach(3)
@@ -64,7 +64,7 @@ def test_a_long_cut_that_heals_after_the_recovery(stage, expected, hooks, peers)
 
 
 def test_the_workers_split_in_halves_that_both_hear_the_coordinator(stage, expected):
-    stage.run(4, *TIMEOUT)
+    stage.run(4, ALL_PLAY, *TIMEOUT)
     stage.reach(1)
     for name in 0, 1:
         stage.cut(name, peers=[2, 3])
@@ -74,7 +74,7 @@ def test_the_workers_split_in_halves_that_both_hear_the_coordinator(stage, expec
 
 @pytest.mark.parametrize("peer", [2, "head"])
 def test_connections_are_reset(stage, expected, peer):
-    stage.run(4, *TIMEOUT)
+    stage.run(4, *TIMEOUT, *([] if peer == "head" else [ALL_PLAY]))
     for ms in 1, 2, 3:
         stage.reach(ms)
         stage.filter(1, "input", f"ip saddr {stage.ip(peer)} tcp flags != rst reject with tcp reset")
@@ -95,14 +95,16 @@ def test_a_lossy_link_is_no_failure(stage, expected):
 def test_a_sleeper_wakes_and_others_fail_during_the_recovery(stage, expected):
     stage.run(4, *TIMEOUT)
     stage.reach(2)
-    stage.signal(signal.SIGSTOP, 0)
-    stage.outage("0 paused", 2, for_good=True)
+    sleeper = stage.pause_a_member(0, 1, 2, 3)
+    stage.outage(f"{sleeper} paused", 2, for_good=True)
     stage.wait_for(lambda: "restoring" in stage.log())
-    stage.destroy(1)
-    stage.signal(signal.SIGCONT, 0)
+    others = [name for name in range(4) if name != sleeper]
+    lost = stage.pause_a_member(*others)
+    stage.destroy(lost)
+    stage.signal(signal.SIGCONT, sleeper)
     stage.wait_for(lambda: stage.log().count("restoring") > 1)
-    stage.cut(2)
-    stage.boot(1)
+    stage.cut(next(name for name in others if name != lost))
+    stage.boot(lost)
     assert stage.assert_promises_held(expected)["recoveries"] >= 3
 
 
@@ -225,7 +227,7 @@ def test_a_worker_with_a_wrong_token_gets_nothing(stage, expected):
 
 
 def test_a_slow_machine_raises_the_dilation_and_is_no_failure(stage, expected):
-    stage.run(4, "--set", "dilation=300", rebalances=True)
+    stage.run(4, "--set", "dilation=300")
     stage.reach()
     for _ in range(100):
         stage.signal(signal.SIGSTOP, 2)
@@ -242,8 +244,7 @@ def test_a_storm_of_kills_at_any_moment(stage, expected, seed):
     draw = random.Random(seed)
     stage.draw_lists(seed)
     machines = ["head", 0, 1, 2, 3]
-    stage.run(4, "--set", f"sync={draw.choice(['strict', 'causal'])}", "--set", "dilation=2000",
-              rebalances=True)
+    stage.run(4, "--set", f"sync={draw.choice(['strict', 'causal'])}", "--set", "dilation=2000")
     for _ in range(12):
         stage.reach()
         for _ in range(draw.randint(1, 3)):
@@ -257,7 +258,7 @@ def test_a_storm_of_kills_at_any_moment(stage, expected, seed):
 
 
 def test_many_workers_split_in_halves(stage, expected):
-    stage.run(12, "--failure-timeout", "2s", "--set", "sync=causal")
+    stage.run(12, ALL_PLAY, "--failure-timeout", "2s", "--set", "sync=causal")
     stage.reach(1)
     for name in range(6):
         stage.cut(name, peers=range(6, 12))

@@ -40,7 +40,8 @@ def test_a_worker_whose_disk_hangs_is_left_out_and_returns(stage, expected):
     disk.freeze()
     await_frozen(stage)
     stage.outage("the disk of 1 hangs", HANG_S / 2)
-    stage.wait_for_status(lambda now: now["state"] == "running" and len(now["partitions"]) == 2)
+    stage.wait_for_status(lambda now: now["state"] == "running" and
+                          sum(each["responsive"] for each in now["partitions"]) == 2)
     stage.reach()
     assert f"the disk of {disk.path} has not answered" in stage.log()
     disk.thaw()
@@ -51,7 +52,7 @@ def test_a_worker_whose_disk_hangs_is_left_out_and_returns(stage, expected):
 @pytest.mark.parametrize("name", [1, "head"])
 def test_a_disk_that_stalls_again_and_again_is_no_failure(stage, expected, name):
     disk = stage.real_disk(name)
-    stage.run(3, *TIMEOUT, *SLOW, rebalances=True)
+    stage.run(3, *TIMEOUT, *SLOW)
     for _ in range(3):
         stage.reach(0.5)
         disk.freeze()
@@ -134,7 +135,7 @@ def test_a_worker_s_disk_gives_errors(stage, expected):
     stage.run(3)
     stage.reach(1)
     disk.fail()
-    assert stage.assert_promises_held(expected)["partitions"] == 2
+    assert stage.assert_promises_held(expected)["partitions"] == 2 or "sat out, so" in stage.log()
 
 
 def test_the_output_disk_gives_errors(stage, expected):
@@ -288,7 +289,7 @@ def test_results_are_damaged_during_the_run_and_then(stage, expected, then):
 
 
 def test_results_are_damaged_after_the_end(stage, expected):
-    stage.run(2, "--set", "dilation=auto", rebalances=True)
+    stage.run(2, "--set", "dilation=auto")
     assert stage.exit_status() == 0
     flip_a_bit(stage.output / "hosts" / "h5" / "completions.csv")
     assert stage.verify() == 1

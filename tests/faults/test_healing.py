@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from stage import TIMEOUT, TIMEOUT_S
+from stage import ALL_PLAY, TIMEOUT, TIMEOUT_S
 
 SLOW = ("--set", "dilation=5000")
 
@@ -19,7 +19,7 @@ def await_partitions(stage, count):
 
 @pytest.mark.parametrize("hooks", [["input"], ["input", "output"]], ids="-".join)
 def test_workers_take_their_share_again_after_each_split(stage, expected, hooks):
-    stage.run(4, *TIMEOUT, *SLOW)
+    stage.run(4, ALL_PLAY, *TIMEOUT, *SLOW)
     for _ in range(2):
         stage.reach(0.3)
         split(stage, hooks)
@@ -34,7 +34,7 @@ def test_workers_take_their_share_again_after_each_split(stage, expected, hooks)
 
 @pytest.mark.parametrize("fault", ["split", "kill", "head"])
 def test_a_fault_strikes_as_a_cut_heals(stage, expected, fault):
-    stage.run(4, *TIMEOUT, "--set", "dilation=3000")
+    stage.run(4, ALL_PLAY, *TIMEOUT, "--set", "dilation=3000")
     stage.reach(0.5)
     split(stage)
     await_partitions(stage, 2)
@@ -51,7 +51,7 @@ def test_a_fault_strikes_as_a_cut_heals(stage, expected, fault):
 
 
 def test_a_link_that_keeps_flapping_does_not_end_the_run(stage, expected):
-    stage.run(4, *TIMEOUT, "--set", "dilation=3000")
+    stage.run(4, ALL_PLAY, *TIMEOUT, "--set", "dilation=3000")
     stage.reach(0.3)
     for _ in range(5):
         stage.cut(1, peers=[2])
@@ -62,7 +62,7 @@ def test_a_link_that_keeps_flapping_does_not_end_the_run(stage, expected):
 
 
 def test_a_path_that_loses_long_packets_is_not_taken_for_healed(stage, expected):
-    stage.run(3, *TIMEOUT)
+    stage.run(3, ALL_PLAY, *TIMEOUT)
     stage.reach(1)
     for hook, side in ("input", "saddr"), ("output", "daddr"):
         stage.filter(1, hook, f"ip {side} {{ {stage.ip(0)}, {stage.ip(2)} }} meta length gt 1400 drop")

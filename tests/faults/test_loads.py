@@ -45,18 +45,19 @@ def test_a_load_through_a_series_of_faults(stage, expected_with, load):
     stage.outage("2 paused", 1, after=2, ridden_out=True)
     stage.signal(signal.SIGCONT, 2)
     stage.reach(0.6)
-    stage.signal(signal.SIGSTOP, 2)
-    stage.outage("2 paused before it dies", 1, after=2)
-    stage.kill(2)
+    victim = stage.pause_a_member(2, 3, 1, 0)
+    stage.outage(f"{victim} paused before it dies", 1, after=2)
+    stage.kill(victim)
     stage.reach(0.9)
-    stage.boot(2)
+    stage.boot(victim)
     stage.reach(1.4)
     stage.cut(1, ["output"])
     stage.outage("1 is not heard", 1, after=2, ridden_out=True)
     stage.heal(1)
     stage.reach(1.9)
-    stage.destroy(0)
-    stage.boot(0)
+    victim = stage.pause_a_member(0, 1, 2, 3)
+    stage.destroy(victim)
+    stage.boot(victim)
     for ms, workers in (2.4, 1), (2.9, 2), (3.4, 5):
         stage.reach(ms)
         stage.kill("head", 3)
@@ -153,7 +154,7 @@ def test_a_fault_strikes_while_work_moves_off_a_slow_machine(stage, expected_wit
     core = max(os.sched_getaffinity(0))
     stage.threads, stage.cores = {0: 6}, {0: [core]}
     stage.rhythm = "--epoch", "1s", "--checkpoint-every", "400ms"
-    stage.run(3, *longer, *PATIENT, "--set", "dilation=auto", rebalances=True)
+    stage.run(3, *longer, *PATIENT, "--set", "dilation=auto")
     stage.reach()
     hog = stage.hog(core)
     yielding = min(os.nice(0) + 10, 19)  # the tests may have been started under nice
@@ -177,17 +178,21 @@ def test_threads_lose_their_cores_and_guests_are_stopped_and_killed(stage, expec
     draw = random.Random(1)
     cores = sorted(os.sched_getaffinity(0))[-3:]
     stage.threads, stage.cores = {0: 3, 1: 3}, {0: cores}
-    # Otherwise all hosts may shift away from the worker that is struck, and leave the signals no victim.
     stage.run(2, *LOADS[load], *PATIENT)
+
+    def guests():
+        """All hosts may have shifted away from the first worker."""
+        return guests_of(stage.running[0]) or guests_of(stage.running[1])
+
     for ms in 0.5, 1.5, 2.5:
         stage.reach(ms)
         hog = stage.hog(draw.choice(cores))
-        for guest in draw.choices(guests_of(stage.running[0]), k=10):
+        for guest in draw.choices(guests(), k=10):
             with contextlib.suppress(ProcessLookupError):  # some children only ask for huge pages, and exit
                 os.kill(guest, signal.SIGSTOP)
                 time.sleep(0.03)
                 os.kill(guest, signal.SIGCONT)
         hog.kill()
     assert stage.statuses()[-1]["recoveries"] == 0
-    os.kill(guests_of(stage.running[0])[-1], signal.SIGKILL)
+    os.kill(guests()[-1], signal.SIGKILL)
     assert stage.assert_promises_held(expected_with(*LOADS[load]))["recoveries"] == 1

@@ -12,7 +12,7 @@ from stage import PATIENT
 @pytest.mark.parametrize("name, cause", [(1, "worker disk"), ("head", "output disk")])
 def test_a_slow_disk_is_named(stage, expected, name, cause):
     disk = stage.real_disk(name)
-    stage.run(3, *PATIENT, rebalances=True)
+    stage.run(3, *PATIENT)
     stage.reach(1)
     for _ in range(4):
         disk.freeze()

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from record import Timeline
-from stage import EXPERIMENT, PLAIN, SETTLE_S, TIMEOUT, TIMEOUT_S
+from stage import ALL_PLAY, EXPERIMENT, PLAIN, SETTLE_S, TIMEOUT, TIMEOUT_S
 
 BOTH_WAYS = "input", "output"
 
@@ -22,7 +22,7 @@ def assert_moved_within_a_second_of(ends, stage):
 @pytest.mark.parametrize("hooks, peers", [(BOTH_WAYS, None), (["input"], None), (["output"], None),
                                           (BOTH_WAYS, [0, 2])], ids=["both", "input", "output", "workers"])
 def test_cuts_of_a_worker_are_ridden_out(stage, expected, hooks, peers):
-    stage.run(3, "--on-failure", "abort")
+    stage.run(3, "--on-failure", "abort", *([ALL_PLAY] if peers else []))
     ends = []
     for seconds in 4, 7, 8.8:  # the rest of nine seconds is for making the cut and healing it
         stage.reach()

@@ -15,7 +15,7 @@ SLOW = "--set", "dilation=3000"
 def start_with_a_bench(stage, *options):
     """Two pods need two of the four machines. Returns the names of those that play, and of the others."""
     stage.wrapper = OWN_NAME
-    stage.run(4, *TWO_PODS, *SLOW, *options, rebalances=True)
+    stage.run(4, *TWO_PODS, *SLOW, *options)
     stage.reach(0.3)
     rows = csv.DictReader((stage.output / "partitions.csv").read_text().splitlines())
     playing = {int(row["partition"]) for row in rows if row["epoch"] == "0" and row["windows"] != "0"}
@@ -68,6 +68,13 @@ def test_a_cut_between_the_team_and_those_that_sit_out_freezes_nothing(stage, ex
     assert stage.assert_promises_held(expected_with(*TWO_PODS))["recoveries"] == 0
 
 
+def test_a_cut_within_the_team_freezes_all_and_is_mended_from_the_bench(stage, expected_with):
+    (one, other), _ = start_with_a_bench(stage, *TIMEOUT)
+    stage.cut(one, peers=[other])
+    stage.outage("the team is cut", 2, only_links=True)
+    assert stage.assert_promises_held(expected_with(*TWO_PODS))["recoveries"] >= 1
+
+
 def test_a_pause_of_one_that_sits_out_is_no_overload(stage, expected_with):
     """The epochs are long enough for a window to fall due once the clocks are frozen."""
     _, idle = start_with_a_bench(stage, *PATIENT, "--epoch", "2s")
@@ -96,7 +103,7 @@ def test_a_worker_that_only_status_cannot_reach_freezes_nothing(stage, verdict):
 
 
 def test_a_recovery_does_not_wait_for_a_spare_with_a_slow_link(stage, expected):
-    stage.run(2, *TIMEOUT, *SLOW, rebalances=True)
+    stage.run(2, *TIMEOUT, *SLOW)
     stage.reach(0.5)
     stage.boot(2)
     stage.shell("switch", "tc qdisc add dev port4 root tbf rate 1mbit burst 16k latency 100ms")

@@ -16,6 +16,7 @@ from relay import Relay
 
 pytest_plugins = ["machines"]
 TIMEOUT = ("--failure-timeout", "3s")
+ALL_PLAY = "--no-rebalance"  # so that all need their links
 NFT = shutil.which("nft", path=os.environ["PATH"] + ":/usr/sbin")
 
 
@@ -93,21 +94,21 @@ def start_with_known_ports(lab, *options, **settings):
     machines = Machines(lab)
     for name in range(4):
         machines.add(name, "--listen", f"127.0.0.1:{7000 + name}")
-    output = machines.start(loaded(**settings), 4, "--no-rebalance", *options)  # so that all need their links
+    output = machines.start(loaded(**settings), 4, *options)
     await_progress(output, 2 * MS)
     return output
 
 
 @pytest.mark.parametrize("direction", ["dport", "sport"])
 def test_packets_are_lost_one_way_between_workers(expected, lab, firewall, direction):
-    output = start_with_known_ports(lab, *TIMEOUT)
+    output = start_with_known_ports(lab, ALL_PLAY, *TIMEOUT)
     firewall(f"tcp {direction} {{ 7001, 7002 }}")
     assert_whole(output, expected)
     assert "cannot reach" in events(output) and output.summary["partitions"] < 4
 
 
 def test_workers_take_their_share_again_when_a_cut_heals(expected, lab, firewall):
-    output = start_with_known_ports(lab, *TIMEOUT, dilation=3000)
+    output = start_with_known_ports(lab, ALL_PLAY, *TIMEOUT, dilation=3000)
     firewall("tcp dport { 7001, 7002 }")
     assert len(await_progress(output, 0, recoveries=1)) < 4
     firewall()
