@@ -16,7 +16,7 @@ void add_policy_options(CLI::App& parser, RunPolicy& policy) {
     return add_wall_option(parser, name, value, least, description)->group(kFailureGroup)->take_last();
   };
   add("--failure-timeout", policy.failure_timeout, 500ms,
-      "A machine that is silent for this long has failed (10s)");
+      "The longest wait for a silent machine; a fifth of it is always granted (10s)");
   parser
       .add_option_function<std::string>(
           "--on-failure", [&policy](const std::string& word) { policy.recover = word == "resume"; },

@@ -65,6 +65,7 @@ Action define(CLI::App& parser) {
       ->type_name("N")
       ->check(CLI::Range(1U, 65536U).description(""));
   add_placement_options(parser, options->cluster);
+  parser.get_option("--local")->description("Run on this machine, at most N runs at once (what fits)");
   return [options] {
     const auto& [file, overrides] = options->experiment;
     const Path output = options->output.empty() ? Path(file.stem().concat(".sweep")) : options->output;
