@@ -204,7 +204,7 @@ class Stage:
             self.reach()
 
     def signal(self, signum, *names):
-        self.silenced = names
+        self.silenced = names if signum == signal.SIGSTOP else ()
         for name in names:
             self.running[name].send_signal(signum)
 
@@ -254,6 +254,7 @@ class Stage:
                 self.filter(name, hook, f"ip {side} {address} drop")
 
     def heal(self, *names):
+        self.silenced = ()
         for name in names:
             self.shell(name, "nft flush ruleset")
 

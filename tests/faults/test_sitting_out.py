@@ -36,6 +36,8 @@ def test_losing_those_that_sit_out_needs_no_restore(stage, expected_with, fault)
     for count, name in enumerate(idle, 1):
         {"kill": stage.destroy, "pause": lambda name: stage.signal(signal.SIGSTOP, name),
          "cut": stage.cut}[fault](name)
+        if fault != "kill":
+            stage.outage(f"{name} is silent", 2, for_good=True)
         stage.wait_for_status(lambda now: now["state"] == "running" and now["recoveries"] == count)
     assert stage.assert_promises_held(expected_with(*TWO_PODS))["recoveries"] == 2
     assert "restoring" not in stage.log()
