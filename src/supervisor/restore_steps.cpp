@@ -3,7 +3,8 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <numeric>
+#include <bit>
+#include <deque>
 
 #include "contract/protocol.hpp"
 #include "supervisor/process/raw.hpp"
@@ -36,8 +37,15 @@ PlacedPage page_of(const Extent& extent, size_t index) {
 }
 
 struct Sharing {
-  std::vector<PlacedPage> pages;                      // that several processes have, ascending
-  std::map<std::vector<uint16_t>, uint64_t> savings;  // in pages, by the indices of those processes
+  std::vector<PlacedPage> pages;            // that several processes have, ascending
+  std::vector<std::vector<uint64_t>> held;  // for each process, a bit for each of those
+
+  uint64_t pages_in_common(size_t first, size_t second) const {
+    uint64_t count = 0;
+    for (size_t word = 0; word < std::min(held[first].size(), held[second].size()); ++word)
+      count += std::popcount(held[first][word] & held[second][word]);
+    return count;
+  }
 };
 
 Sharing find_sharing(std::span<const ProcessImage> processes) {
@@ -53,6 +61,7 @@ Sharing find_sharing(std::span<const ProcessImage> processes) {
     }
   }
   Sharing sharing;
+  sharing.held.resize(processes.size());
   for (const auto& [stretch, extents] : stretches) {
     std::map<PlacedPage, std::vector<uint16_t>> holders;
     for (const auto& [extent, process] : extents) {
@@ -63,26 +72,43 @@ Sharing find_sharing(std::span<const ProcessImage> processes) {
     }
     for (const auto& [page, group] : holders) {
       if (group.size() == 1) continue;
+      const size_t number = sharing.pages.size();
       sharing.pages.push_back(page);
-      sharing.savings[group] += group.size() - 1;
+      for (const uint16_t process : group) {
+        sharing.held[process].resize(number / 64 + 1);
+        sharing.held[process].back() |= uint64_t{1} << number % 64;
+      }
     }
   }
   return sharing;
 }
 
-// The forker has one page at an address, so those that gain most by sharing must follow one another.
+// The forker has one page at an address, so a process is sure to share only what its neighbours have. The row
+// therefore grows at either end, by the process that has most in common with that end.
 std::vector<ProcessImage> in_order_of_forks(std::vector<ProcessImage> processes, const Sharing& sharing) {
-  std::multimap<uint64_t, const std::vector<uint16_t>*> groups;
-  for (const auto& [group, saving] : sharing.savings) groups.emplace(saving, &group);
-  std::vector<uint16_t> order(processes.size());
-  std::iota(order.begin(), order.end(), 0);
-  for (const auto& group : groups) {
-    std::stable_partition(order.begin(), order.end(),
-                          [&](uint16_t index) { return std::ranges::binary_search(*group.second, index); });
+  struct Candidate {
+    size_t index;
+    uint64_t with_first, with_last;
+  };
+  std::deque<size_t> order{0};
+  std::vector<Candidate> rest;
+  for (size_t index = 1; index < processes.size(); ++index) {
+    const uint64_t common = sharing.pages_in_common(0, index);
+    rest.push_back({index, common, common});
+  }
+  while (!rest.empty()) {
+    const auto best = std::ranges::max_element(
+        rest, {}, [](const Candidate& each) { return std::max(each.with_first, each.with_last); });
+    const size_t index = best->index;
+    const bool is_first = best->with_first > best->with_last;
+    is_first ? order.push_front(index) : order.push_back(index);
+    rest.erase(best);
+    for (Candidate& each : rest)
+      (is_first ? each.with_first : each.with_last) = sharing.pages_in_common(index, each.index);
   }
   std::vector<ProcessImage> ordered;
   ordered.reserve(order.size());
-  for (const uint16_t index : order) ordered.push_back(std::move(processes[index]));
+  for (const size_t index : order) ordered.push_back(std::move(processes[index]));
   return ordered;
 }
 

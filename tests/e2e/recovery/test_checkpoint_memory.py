@@ -2,6 +2,8 @@
 import re
 from pathlib import Path
 
+import pytest
+
 from harness import PATIENCE_S, experiment, fat_tree, program
 from machines import await_progress, events, family, kill, while_alive
 
@@ -96,11 +98,15 @@ def test_packets_that_queue_beyond_what_the_worker_maps_are_saved_and_restored(l
 
 
 FORKER = """
-import os, time
-table = os.urandom(1000) * 32_000
-for _ in range(8):
+import mmap, os, random, sys, time
+table = mmap.mmap(-1, 32_000_000, mmap.MAP_PRIVATE)
+for _ in range(32_000):
+    table.write(os.urandom(1000))
+for _ in range(int(sys.argv[1])):
     if os.fork() == 0:
         time.sleep(900)
+    for _ in range(int(sys.argv[2])):
+        table[random.randrange(len(table))] ^= 1
 print(flush=True)
 time.sleep(900)
 """
@@ -113,9 +119,11 @@ def assert_table_is_shared(worker):
     assert len(guests) > 8 and 32_000 < sum(kilobytes) < 4 * 32_000
 
 
-def test_a_checkpoint_and_its_restore_leave_forked_memory_shared(lab):
+@pytest.mark.parametrize("children, writes_between", [(8, 0), (48, 100)])
+def test_a_checkpoint_and_its_restore_leave_forked_memory_shared(lab, children, writes_between):
     (lab.inputs / "fork.py").write_text(FORKER)
-    output = lab.start(experiment(program(0, "/usr/bin/python3", "fork.py"), stop="1000s", dilation=1),
+    server = program(0, "/usr/bin/python3", "fork.py", children, writes_between)
+    output = lab.start(experiment(server, stop="1000s", dilation=1),
                        "--threads", 1, "--epoch", "100ms", "--checkpoint-every", "200ms")
     worker, = await_progress(output, 100_000_000)
     while_alive(output, lambda: len(list(output.path.glob(".state/run-*/checkpoints/*-0"))) >= 2)
