@@ -114,7 +114,7 @@ const contract::KernelConfig* put_kernel(LaunchWriter& writer, const LinuxSettin
                             settings.interrupt_delay,
                             settings.segmentation_offload,
                             settings.receive_offload,
-                            !crashes && may_use("slices"),
+                            !crashes && !is_debugged && may_use("slices"),
                             !crashes && !is_debugged && may_use("packing"),
                             settings.recipe.has_bpf()};
   return writer.put<KernelConfig>({&config, 1});

@@ -232,3 +232,31 @@ def test_a_module_that_is_built_in_takes_its_name_and_parameters(lab):
     host = linux(modules=["tcp_bbr"], parameters={"tcp_cubic": {"hystart": 0}})
     output = lab.run(on_linux(shell(0, "cat /sys/module/tcp_cubic/parameters/hystart"), host=host))
     assert output.text(0) == "0\n"
+
+
+TAPS = """
+    #include <linux/netdevice.h>
+    const char *payload;
+    static noinline void sees_payload(void) { barrier(); }
+    static int look(struct sk_buff *skb, struct net_device *to, struct packet_type *type,
+                    struct net_device *from)
+    {
+        if (skb->pkt_type == PACKET_OUTGOING && skb_shinfo(skb)->nr_frags) {
+            payload = skb_frag_address(skb_shinfo(skb)->frags);
+            sees_payload();
+        }
+        consume_skb(skb);
+        return 0;
+    }
+    static struct packet_type all = {.type = htons(ETH_P_ALL), .func = look};
+    static int __init begin(void) { dev_add_pack(&all); return 0; }
+    module_init(begin);"""
+
+
+def test_gdb_reads_the_payload_that_a_module_is_sending(lab):
+    (lab.inputs / "bytes").write_text("x" * 2_000_000)
+    client = program(0, "socat", "-u", "-b", 65536, "./bytes", "TCP:h7:9", start="1ms")
+    output = lab.run(on_linux(program(7, "socat", "-u", "TCP-LISTEN:9", "/dev/null"), client,
+                              host=linux(modules=[write_module(lab, "taps", TAPS)])))
+    text = debug(output, "break sees_payload", *["continue", "print *payload"] * 10, "delete", "continue")
+    assert text.count("= 120 'x'") == 10 and "sends are as recorded" in text, text
