@@ -44,9 +44,6 @@ long check_flags(int flags) {
 }
 
 uint64_t page_bytes_for(int flags) { return flags & MAP_HUGETLB ? kGuestHugePageBytes : kPageBytes; }
-uint64_t whole_pages(uint64_t bytes, int flags) {
-  return (bytes + page_bytes_for(flags) - 1) & -page_bytes_for(flags);
-}
 
 // The address, or a negated errno.
 long place(uint64_t hint, uint64_t bytes, int flags) {
@@ -334,6 +331,10 @@ long sys_munlockall() {
 }
 
 }  // namespace
+
+uint64_t whole_pages(uint64_t bytes, int flags) {
+  return (bytes + page_bytes_for(flags) - 1) & -page_bytes_for(flags);
+}
 
 uint64_t private_huge_pages() {
   uint64_t pages = 0;

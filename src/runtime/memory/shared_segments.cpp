@@ -1,10 +1,12 @@
-// System V shared memory. SHM_HUGETLB gets ordinary pages, whose size takes no virtual time.
+// System V shared memory.
+#include <sys/mman.h>
 #include <sys/shm.h>
 
 #include <algorithm>
 #include <cerrno>
 
 #include "runtime/fs/file_system.hpp"
+#include "runtime/fs/huge_pages.hpp"
 #include "runtime/fs/process_files.hpp"
 #include "runtime/memory/memory_calls.hpp"
 #include "runtime/memory/real_memory.hpp"
@@ -15,6 +17,7 @@ namespace slowlight::runtime {
 struct SharedSegment : ListNode<> {
   FileRef memory;
   int id = 0;
+  int page_flags = 0;  // as for mmap
   shmid_ds status{};
 };
 
@@ -53,8 +56,16 @@ long sys_shmget(int key, uint64_t bytes, int flags) {
   }
   if (bytes > kSharedBytesMax) note_unsupported("System V segment over 1 GiB");
   if (bytes == 0 || bytes > kSharedBytesMax) return -EINVAL;
+  const int page_flags = flags & SHM_HUGETLB ? MAP_HUGETLB : 0;
+  const uint64_t huge_pages = page_flags ? whole_pages(bytes, page_flags) / kGuestHugePageBytes : 0;
+  if (page_flags && !has_huge_pages(flags)) {
+    note_unsupported("shmget SHM_HUGETLB (huge pages)");
+    return -ENOMEM;
+  }
+  if (page_flags && !are_huge_pages_free(huge_pages)) return -ENOMEM;
   SharedSegment& segment = *arena().create<SharedSegment>();
-  segment.memory = make_shared_memory(page_ceil(bytes));
+  segment.page_flags = page_flags;
+  segment.memory = make_shared_memory(whole_pages(bytes, page_flags), huge_pages);
   segment.id = file_system().segments_made++;
   segment.status.shm_perm = {
       key, effective_user(), effective_group(), effective_user(), effective_group(), flags & 0777U};
@@ -76,7 +87,8 @@ long sys_shmat(int id, uint64_t address, int flags) {
                            .is_attached = true,
                            .is_read_only = (flags & SHM_RDONLY) != 0};
   const long result = place_and_map(attachment, flags & SHM_RND ? page_floor(address) : address,
-                                    page_ceil(segment->status.shm_segsz), placing);
+                                    whole_pages(segment->status.shm_segsz, segment->page_flags),
+                                    placing | segment->page_flags);
   if (result >= 0) segment->status.shm_lpid = this_process().pid;
   return result == -EEXIST ? -EINVAL : result;
 }

@@ -179,3 +179,17 @@ for kind in mmap.MAP_PRIVATE, mmap.MAP_SHARED:
     if os.fork() == 0: second = mapped(6); state(); os._exit(0)
     os.wait(); first.close(); state()""", host={"huge_pages": 16})
     assert output.text(0) == "6\nCannot allocate memory\n0\n16\n" * 2
+
+
+def test_so_do_those_of_system_v_segments(lab):
+    output = run(lab, """import ctypes
+libc = ctypes.CDLL(None, use_errno=True)
+libc.shmat.restype = ctypes.c_void_p
+def state(): print(open("/sys/kernel/mm/hugepages/hugepages-2048kB/free_hugepages").read(), end="")
+def segment(size): return libc.shmget(0, ctypes.c_size_t(size), 0o4600)  # SHM_HUGETLB
+first = segment((9 << 21) + 1); state()
+print(segment(7 << 21), ctypes.get_errno())
+at = libc.shmat(first, None, 0); ctypes.memset(at + (10 << 21) - 1, 1, 1); print(at % (1 << 21))
+libc.shmctl(first, 0, None); state()  # IPC_RMID
+libc.shmdt(ctypes.c_void_p(at)); state()""", host={"huge_pages": 16})
+    assert output.text(0) == "6\n-1 12\n0\n6\n16\n"
