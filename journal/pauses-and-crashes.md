@@ -47,5 +47,7 @@ A timer is held when it comes due, and not when it is armed. So those of one pau
 The fear that handlers would not bear being late was nearly groundless: only the launch of programs compares its time with the clock, and it goes on.
 
 **A crash takes no time.** Its threads must still unwind, since their stacks hold references. But the host is *dying* meanwhile: nothing is paid for, no barrier of the RDMA NIC is awaited, and Linux's card is still.
-So the wipe comes at the crash's instant. The model's stack is still wiped and not made anew, since nothing that it keeps is visible, and its objects have no destructors.
+So the wipe comes at the crash's instant. The model's stack is destroyed and made afresh too. It was first only wiped, in the belief that nothing that it kept was visible. But its packets' ids went on, and so did its bucket for ICMP errors.
+Three things are carried over by name: the names of the pool's shared tails, which the worker remembers, the driver of an owned NIC, and the sink of TCP's samples.
+Ports and fragments' ids are drawn anew from the crash's time, or the second life would repeat those of the first to peers that still hold them.
 A thread in a kernel module's wait that no signal ends would still hold the restart up, if that wait outlasted the crash.

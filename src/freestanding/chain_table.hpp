@@ -41,6 +41,11 @@ class ChainTable {
       for (T* item = buckets_[bucket]; item;) visit(*std::exchange(item, item->chained));
   }
 
+  // Before it goes. Its items stay.
+  void release(Arena& arena) {
+    if (buckets_ != &first_bucket_) arena.free(buckets_, sizeof(void*) * (mask_ + 1));
+  }
+
  private:
   void link(T& item) { item.chained = std::exchange(buckets_[item.hash() & mask_], &item); }
 

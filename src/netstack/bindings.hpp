@@ -53,6 +53,12 @@ class Bindings {
   // With `listeners`, SO_REUSEADDR does not allow sharing a port with a socket that is receiving.
   explicit Bindings(bool listeners) : listeners_(listeners) {}
 
+  // Before it goes.
+  void release_tables(Arena& arena) {
+    table_.release(arena);
+    holds_.release(arena);
+  }
+
   // Port 0 chooses a free one. Returns 0 or -EADDRINUSE.
   int bind(Ip& ip, Binding& binding, Address local);
   void unbind(Binding& binding);

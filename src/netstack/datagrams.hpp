@@ -12,6 +12,12 @@ class Datagrams final : private Tap {
 
   Ip& ip() const { return ip_; }
 
+  // Before it goes, with no socket left.
+  void release() {
+    udp_ports_.release_tables(ip_.arena());
+    ping_ports_.release_tables(ip_.arena());
+  }
+
   // For DatagramEndpoint. Raw and packet sockets have no ports, and give null.
   Bindings* ports_for(DatagramEndpoint::Kind kind);
   void add(DatagramEndpoint& endpoint);

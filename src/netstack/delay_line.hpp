@@ -32,9 +32,10 @@ class DelayLine {
     if (items_.size() == 1) arm();
   }
 
-  // Passes all on at once.
+  // Passes all on at once, and keeps no memory.
   void flush() {
     while (!items_.empty()) pass_on({});
+    items_.release(context_.arena);
     context_.timers.cancel(timer_);
   }
 

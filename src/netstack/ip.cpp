@@ -18,11 +18,19 @@ Ip::Ip(nic::Nic& nic, DelayLine& loopback)
       nics_(config().nics),
       host_(config().id),
       mtu_(config().mtu),
+      last_fragmented_id_(to_ns(now())),  // so that a host does not repeat them after a crash
       nic_(nic),
       loopback_(loopback),
-      random_(mix(config().seed, kRandomStream, config().id)),
+      random_(mix(config().seed, kRandomStream + to_ps(now()), config().id)),
       inside_(context_.arena) {
   nic.set_inside(*this);
+}
+
+void Ip::release() {
+  for (DelayLine* line : inside_) {
+    if (line) line->flush();
+    arena().destroy(line);
+  }
 }
 
 [[gnu::noinline]] bool Ip::is_further_address(uint32_t ip) const {

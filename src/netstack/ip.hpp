@@ -94,6 +94,9 @@ class Ip final : private nic::Outlet {
  public:
   Ip(nic::Nic& nic, DelayLine& loopback);
 
+  // Before it goes, with the NIC mute.
+  void release();
+
   VirtualTime now() const { return context_.now(); }
   bool is_host_paused() const { return has_outages_ && nic_.awake_from(now()) != now(); }
   Arena& arena() const { return context_.arena; }
@@ -196,6 +199,7 @@ class Ip final : private nic::Outlet {
 
   // Call before draft_head(), unless no `tail` that it has been given can have changed since.
   void distrust_tails() { tails_.distrust(); }
+  nic::SharedTails& tails() { return tails_; }
 
   // For a packet to another host that goes on, after its first PoolLayout::kSmallBytes, as the pool's
   // repeated buffer does from `begin`. No header is written. Nothing if it must be made whole.
@@ -308,7 +312,7 @@ class Ip final : private nic::Outlet {
   HostId host_;
   uint32_t mtu_;
   uint16_t last_id_ = 0;
-  uint16_t last_fragmented_id_ = 0;  // apart, so that at least twice 2^16 packets leave before one recurs
+  uint16_t last_fragmented_id_;  // apart, so that at least twice 2^16 packets leave before one recurs
   List<Endpoint, BorrowerTag> borrowers_;
   nic::Nic& nic_;
   nic::SharedTails tails_;

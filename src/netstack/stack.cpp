@@ -61,9 +61,22 @@ void Stack::take_delayed(void* stack, const DelayLine::Item& item) {
 
 void Stack::wipe() {
   receive_delay_.flush();
+  loopback_.flush();
+  ip_.release();
   reassembly_.discard_all();
-  tcp_.forget_all();
-  looped_back_ = {};
+  tcp_.release();
+  datagrams_.release();
+
+  // All is made afresh but these: what describes the NIC's pool, and where the stack's output leads.
+  nic::Nic& nic = ip_.nic();
+  const nic::SharedTails tails = ip_.tails();
+  NicDriver* const driver = driver_;
+  const auto log_sample = tcp_.log_sample;
+  this->~Stack();
+  new (this) Stack(nic);
+  ip_.tails() = tails;
+  driver_ = driver;
+  tcp_.log_sample = log_sample;
 }
 
 [[gnu::hot]] void Stack::receive(Inbound packet, const Arrival& arrival) {

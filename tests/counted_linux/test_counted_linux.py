@@ -9,6 +9,7 @@ from execution.test_shared_sockets import ns_of_four_writers, run_sender
 from execution.test_skipped_polling import build
 from harness import GUESTS, TEST_GUESTS, Lab, experiment, fat_tree, program, slowlight
 from linux_hosts import write_module
+from programs.test_what_outages_leave import check_crash_at_drawn_instant
 from stock import run_everywhere
 
 CPUS = TEST_GUESTS / "cpus"
@@ -176,3 +177,9 @@ def test_a_poll_in_the_kernel_takes_its_own_time(lab):
     assert [(took - none) / 1000 for took, _ in polls] == pytest.approx([2, 50] * 3 + [100], abs=2.5)
     assert polls[1][1] == pytest.approx(polls[1][0], abs=100), "a thread that gives way keeps its core"
     assert lab.run(settings, "--local", 2, "--epoch", "1ms").digest == output.digest
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_host_that_crashes_at_a_drawn_instant_is_back_on_time_and_fresh(lab, seed):
+    host = {"cores": 1 + seed % 2, "free_until": "clock", **({"rdma": {}} if seed % 3 == 2 else {})}
+    check_crash_at_drawn_instant(lab, seed, COUNTED_LINUX | host)

@@ -226,13 +226,17 @@ void Tcp::await_fin(Connection& connection) {
   }
 }
 
-void Tcp::forget_all() {
+void Tcp::release() {
   connections_.for_each([](Entry& entry) {
     auto& connection = static_cast<Connection&>(entry);
     connection.finish(ECONNRESET);
     connection.settle();
   });
   forget_older_than({});
+  buffers_.release_spares();
+  connections_.release(ip_.arena());
+  remnant_table_.release(ip_.arena());
+  ports_.release_tables(ip_.arena());
 }
 
 void Tcp::forget_expired() { forget_older_than(kTimeWait); }

@@ -60,8 +60,8 @@ class Tcp {
   void stop_listening(Listener& listener);
   void unbind(Listener& holder) { ports_.unbind(holder); }
 
-  // For a host that has crashed, once no socket is left: forgets every connection, and tells no peer.
-  void forget_all();
+  // Before it goes, with no socket left. It tells no peer.
+  void release();
 
   // Connections go cold between activations. This fetches at once those that were active in the last one, and
   // then those of the arrivals, rather than each in its turn.

@@ -6,8 +6,8 @@
 //
 // A crash kills every process and mutes the NIC; the fabric has the host's links down meanwhile. The host is
 // then *dying*: its threads unwind at that very instant, since they neither pay nor wait for a device, and
-// its stack takes no packet. Then the stack and the devices are *wiped*. The programs start again when the
-// fault ends.
+// its stack takes no packet. Then the stack is made afresh, and the devices are *wiped*. The programs start
+// again when the fault ends.
 #pragma once
 
 #include "runtime/kernel.hpp"

@@ -186,3 +186,35 @@ def test_a_receiver_is_not_saturated_between_two_bursts(lab, owner, eal):
     settings["host"]["overrides"] = [{"hosts": 4, "instruction_cost": "500ps"}]
     row = next(row for row in lab.run(settings).table("counters.csv") if row["node"] == "h4")
     assert 1_000_000 < int(row["saturated_ns"]) < 5_000_000
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_host_that_crashes_in_a_flood_is_back_on_time_and_fresh(lab, seed):
+    draw = random.Random(seed)
+    owner, eal = [("dpdk", ""), ("af_packet", "--vdev=net_af_packet0,iface=eth0")][seed % 2]
+    crash = round((START_S + draw.uniform(0.002, 0.003)) * 1e9)
+    back = crash + draw.randrange(1_000_000, 2_000_000)
+    floods = pmd(0, "--forward-mode=txonly --tx-ip=198.18.0.1,198.18.0.3", [(START_S, "start"), (1, "quit")],
+                 eal=eal)
+    answers = pmd(0, "--forward-mode=5tswap", [(START_S, "start"), (0.004, "stop"), (0, "quit")], eal=eal)
+    lives = f"if [ -e lived ]; then {answers['run'][2]}; else : > lived; {floods['run'][2]} > /dev/null; fi"
+    asks = f"""time.sleep({back / 1e9 - 0.048})
+s = socket.socket(type=socket.SOCK_DGRAM)
+for size in 1, 1400:
+    start = time.monotonic_ns(); s.sendto(b"x" * size, ("h0", 9))
+    print(s.recv(2000) == b"x" * size, (time.monotonic_ns() - start) // 1000)"""
+
+    def run(server, faults):
+        settings = beside_sockets(server, asks)
+        settings["host"]["overrides"][0]["nic_owner"] = owner
+        return lab.run({**settings, "faults": faults})
+
+    pauses = [{"host": 0, "pause": True, "at": f"{crash - 9000}ns", "until": f"{crash + 99}ns"}]
+    crashed = run(program(0, "sh", "-c", lives),
+                  [{"host": 0, "crash": True, "at": f"{crash}ns", "until": f"{back}ns"},
+                   *pauses * draw.randrange(2)])
+    fresh = run({**answers, "start": f"{back}ns"}, [])
+    assert crashed.summary["packets"]["sent"] > 1000
+    assert crashed.text(1) == fresh.text(1) == "True 200\n" * 2
+    assert crashed.text(0) == fresh.text(0) and total(crashed, 0, "RX-packets") == 2
+    slowlight("verify", crashed.path)

@@ -55,17 +55,11 @@ BATCHES = r"""static void* flood(void* unused) {
     }"""
 
 
-@pytest.mark.parametrize("seed", range(2 * len(SEEDS)))
-def test_a_host_that_crashes_at_a_drawn_instant_is_back_on_time_and_fresh(lab, seed):
+def check_crash_at_drawn_instant(lab, seed, host):
     draw = random.Random(seed)
-    has_rdma = seed % 3 == 2
+    has_rdma = "rdma" in host
     build(lab, f"enum {{ SIZE = {draw.choice([8, 1400, 9000])}, THREADS = {draw.randint(1, 3)}, "
                f"CONTEXTS = {40 * has_rdma} }};" + BATCHES)
-    host = {**CPUS[seed // 2 % 4], **({"rdma": {}} if has_rdma else {})}
-    if "cpu" in host:  # Linux's stack would need a second kernel for that
-        host["free_until"] = "clock"
-    else:
-        host |= [{"packet_cost": "1500ns"}, {"stack": "linux"}][seed % 2]
     crash = draw.randrange(500_000, 900_000)
     back = crash + draw.randrange(20_000, 40_000)
     pauses = [fault(0, "pause", at=f"{crash - 99}ns", until=f"{crash + 99}ns")] * draw.randrange(2)
@@ -76,6 +70,16 @@ def test_a_host_that_crashes_at_a_drawn_instant_is_back_on_time_and_fresh(lab, s
     assert numbers(crashed, 0)[1:] == numbers(fresh, 0) and back <= numbers(fresh, 0)[0][0] < back + 1000
     assert crashed.text(0, "seen") == fresh.text(0, "seen") != ""
     slowlight("verify", crashed.path)
+
+
+@pytest.mark.parametrize("seed", range(2 * len(SEEDS)))
+def test_a_host_that_crashes_at_a_drawn_instant_is_back_on_time_and_fresh(lab, seed):
+    host = {**CPUS[seed // 2 % 4], **({"rdma": {}} if seed % 3 == 2 else {})}
+    if "cpu" in host:  # tests/counted_linux has Linux's stack for that
+        host["free_until"] = "clock"
+    else:
+        host |= [{"packet_cost": "1500ns"}, {"stack": "linux"}][seed % 2]
+    check_crash_at_drawn_instant(lab, seed, host)
 
 
 SENDER = r"""int main(void) {
@@ -148,6 +152,24 @@ def test_a_crash_frees_what_a_socket_in_flight_to_itself_holds(lab, stack):
         time.sleep(1)
         """), host={"stack": stack}, faults=fault(0, "crash", at="100ms", until="200ms")))
     assert output.text(0) == "taken\ntaken\n"
+
+
+def test_the_models_stack_keeps_nothing_of_its_first_life(lab):
+    send = """
+        import socket, time
+        port = socket.socket(type=socket.SOCK_DGRAM)
+        time.sleep(0.0001)
+        for _ in range(99):
+            port.sendto(b"", ("h1", 9))
+        time.sleep(0.001)"""
+    watch = """
+        import socket
+        tap = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP)
+        print(*(tap.recv(99)[4:6].hex() for _ in range(198)))"""
+    output = lab.run(pair(python(0, send, start="1ms"), python(1, watch),
+                          faults=fault(0, "crash", at="100ms", until="101ms")))
+    ids = output.text(1).split()
+    assert ids[:99] == ids[99:] and len(set(ids)) == 99
 
 
 MANAGED = r"""static struct rdma_event_channel* channel;
