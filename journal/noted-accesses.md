@@ -58,4 +58,4 @@ Wrong guesses were the rounds that a spin leaves out, and the deadlines that are
 
 ## What is left
 
-Processes that share a mapping get no look, since a trial would need a change of real process. Nor do hosts with niceness, whose times round. A trial ends at any call, even a read of the clock.
+A look [visits other processes](bugs/bare-spin-between-processes-is-slow.md), but not on a host with RDMA. Hosts with niceness get none, since their times round. A trial ends at any call, even a read of the clock.

@@ -13,6 +13,7 @@
 #include <ctime>
 #include <string_view>
 
+#include "base/check.hpp"
 #include "base/host_clock.hpp"
 #include "base/time.hpp"
 #include "freestanding/arena.hpp"
@@ -41,8 +42,9 @@ struct HostCommon {
   HostClock clock;
   NetworkStack* stack;
   Rdma* rdma;
-  Starts* starts;  // null unless some flow of the run waits
-  bool in_kernel;  // the code that runs is Linux's, or was called by it
+  Starts* starts;        // null unless some flow of the run waits
+  bool in_kernel;        // the code that runs is Linux's, or was called by it
+  bool has_unpaid_code;  // see check_paid
   HostFiles* files;
   Arena arena;
 };
@@ -108,6 +110,10 @@ void spend(Duration cost);
 // Likewise for its counted instructions so far. Anything but a call must do this before it shows the time.
 void pay_for_instructions();
 
+// Until it has, now() may be a horizon, and other threads may lie behind it. So whatever shows the time,
+// draws a random number, writes a record or lets another act begins with this.
+inline void check_paid() { CHECK(!current.host->has_unpaid_code); }
+
 // Spends host.packet_cost for so many packets, and host.byte_cost for a message's bytes between two places.
 void spend_on_packets(uint32_t count, size_t from, size_t to);
 
@@ -139,7 +145,11 @@ constexpr timeval to_timeval(const timespec& time) { return {time.tv_sec, time.t
 constexpr timeval to_timeval(Duration duration) { return to_timeval(to_timespec(duration)); }
 
 // How far the host's own clock has moved since time zero. All lengths that a guest gives or gets are on that.
-inline Duration own_time(VirtualTime time = now()) { return current.host->clock.elapsed_at(time); }
+inline Duration own_time(VirtualTime time) { return current.host->clock.elapsed_at(time); }
+inline Duration own_time() {
+  check_paid();
+  return own_time(now());
+}
 inline VirtualTime deadline_after(Duration length) { return current.host->clock.time_after(now(), length); }
 
 // What CLOCK_REALTIME shows at `time`, but for whole seconds. It is not negative.
@@ -148,6 +158,7 @@ inline Duration phase_of_realtime(VirtualTime time) {
 }
 
 inline timespec realtime_at(VirtualTime time) {
+  check_paid();
   timespec shown = to_timespec(phase_of_realtime(time));
   shown.tv_sec += kRealtimeStartSeconds - HostClock::kOffsetMax / 1s;
   return shown;
@@ -171,6 +182,7 @@ long use_signal_mask_during_call(GuestPtr<const void> mask, size_t mask_bytes);
 // ---- The rest ----
 
 // From the host's seeded stream. `to` is the runtime's memory, or checked.
+uint64_t draw_random();
 void fill_random(void* to, size_t bytes);
 
 // Lists something that a guest asked for and we lack, such as "ioctl 0x5412", in the summary. A number that

@@ -1,12 +1,14 @@
 // Spares counted threads most of their waits before accesses to memory (sched/memory_order.hpp). This is
 // exact.
 //
-// A *look* ahead gives each thread of the address space a *trial*: it runs alone from where it waits, in code
+// A *look* ahead gives each thread a *trial*: it runs alone from where it waits, in code
 // that notes its accesses, and is then undone. Until two of them use one word and one changes it, each trial
 // is what its thread will really do. So up to that time, or the first call or event, their order cannot
 // matter, and all accesses are free. The threads then run as ever, and nothing else is kept of the trials but
 // this: a thread that came back to a state that it had before *spins*, and may leave out whole rounds until
 // then.
+//
+// A trial runs in its thread's own real process, so the look *visits* those in turn.
 //
 // A look never pauses, so nothing can see it. Since no wait leaves a trace, it may end early for any reason.
 //

@@ -28,7 +28,8 @@ const TouchedWords::Page* TouchedWords::page_of(uint64_t address) {
   if (!mapping || mapping->protection == PROT_NONE || !is_at_hand({address, 1})) return nullptr;
   const char* shown = mapping->is_view ? backing_at(*mapping, address).memory : nullptr;
   const bool is_plain = !mapping->is_of_device() && !(mapping->is_view && current.space->has_run_shared_code);
-  page = {address, shown ? reinterpret_cast<uint64_t>(shown) : address, trial_,
+  const uint64_t own_keys = uint64_t{current.space->real_process()} << 48;
+  page = {address, shown ? reinterpret_cast<uint64_t>(shown) : address + own_keys, trial_,
           is_plain && (mapping->protection & (PROT_WRITE | PROT_EXEC)) == PROT_WRITE};
   return &page;
 }

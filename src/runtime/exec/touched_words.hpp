@@ -24,6 +24,9 @@ class TouchedWords {
   // Begins another look.
   void clear(VirtualTime end);
 
+  // Before a trial in another process.
+  void forget_pages() { pages_.fill({}); }
+
   // Before then, no trial changes a word that another touches, or has touched.
   VirtualTime end() const { return end_; }
   void end_by(VirtualTime time) { end_ = std::min(end_, time); }
@@ -38,9 +41,9 @@ class TouchedWords {
 
  private:
   struct Word {
-    uint64_t key;                // an address at which it lies, and the same for all views of it
-    uint32_t trial;              // the last that touched it
-    bool is_saved, has_changed;  // by that
+    uint64_t key;                                     // the same for all views of it, in any process
+    uint32_t trial;                                   // the last that touched it
+    bool is_saved, has_changed;                       // by that
     VirtualTime touched, touched_by_others, changed;  // at the earliest
   };
 

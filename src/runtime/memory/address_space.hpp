@@ -180,6 +180,7 @@ class AddressSpace : public ListNode<> {
   // catches up before its guest runs again.
   void note_change(const Node& file, FileChange change);
   void catch_up();
+  bool is_up_to_date() const { return !is_behind_ && !has_run_shared_code; }
 
   void move(uint64_t begin, uint64_t end, uint64_t destination);  // part of one mapping, to a free range
   void stretch(uint64_t end, uint64_t new_end);                   // anonymous memory, over a free range

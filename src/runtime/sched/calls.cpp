@@ -70,6 +70,7 @@ std::string_view name_of_call(uint64_t number) {
     note_fruitless_call(entry.kind == CallKind::kYielding ? Intent::kWaiting : Intent::kUnknown);
   if (thread.killed) [[unlikely]]
     return -EINTR;
+  check_paid();
   const SyscallArguments& words = thread.registers.arguments;
   const long result = entry.handler(words[0], words[1], words[2], words[3], words[4], words[5]);
 
@@ -160,6 +161,7 @@ const SyscallEntry* entry_of_call(const Thread& thread) {
   const Repeats::Call* repeated = reads_clock ? nullptr : host.repeats.find(thread.registers);
   if (!reads_clock && !repeated) return false;
   host.core.advance_to(end);
+  host.has_unpaid_code = false;
   count_fruitless_call(host);
   if (repeated) {
     thread.calibration.note_other_call();

@@ -65,6 +65,7 @@ VirtualTime deadline_of(Thread& thread) {
 
 [[gnu::noinline]] void collect_instructions(Thread& thread) {
   owe_instructions(thread, translation::state().count + thread.granted);
+  this_host().has_unpaid_code = thread.owed > Duration{};
 }
 
 uint64_t repetitions_beyond_grant(const Thread& thread, const Effect& effect) {

@@ -56,7 +56,9 @@ VirtualTime look_ahead(VirtualTime until) {
                                        host.terminated ? kNever : host.port->terminate, until});
     if (next < host.port->horizon) return next;
     host.repeats.forget();
+    const bool has_unpaid_code = std::exchange(host.has_unpaid_code, false);  // no guest sees a horizon
     reach_limit(host, next);
+    host.has_unpaid_code = has_unpaid_code;
   }
 }
 

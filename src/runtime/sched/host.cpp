@@ -102,9 +102,14 @@ Thread* find_thread(int tid) {
   return ancestor ? ancestor->threads.front() : nullptr;
 }
 
+uint64_t draw_random() {
+  check_paid();
+  return this_host().random.next();
+}
+
 void fill_random(void* to, size_t bytes) {
   for (size_t done = 0; done < bytes; done += sizeof(uint64_t)) {
-    const uint64_t word = this_host().random.next();
+    const uint64_t word = draw_random();
     char* place = static_cast<char*>(to) + done;
     if (bytes - done >= sizeof word) {
       __builtin_memcpy(place, &word, sizeof word);
@@ -115,6 +120,7 @@ void fill_random(void* to, size_t bytes) {
 }
 
 [[gnu::noinline]] void note_unsupported(std::string_view what, long number) {
+  check_paid();
   constexpr size_t kListedMax = 512;  // a guest that tries every number must not flood the summary
   Text text;
   text << what;

@@ -279,14 +279,6 @@ struct Skipping {
   int64_t steps = 0;
 };
 
-// See exec/foresight.hpp.
-struct Foresight {
-  VirtualTime free_until;
-  Duration reach{};
-  uint32_t failures = 0;  // in a row
-  uint32_t waits_to_pass = 0;
-};
-
 // How long the host has computed at one instant. See exec/slices.hpp.
 struct Stall {
   VirtualTime time = kNever;

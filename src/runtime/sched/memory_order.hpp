@@ -19,6 +19,19 @@
 
 namespace slowlight::runtime {
 
+namespace foresight {
+struct Look;
+}
+
+// See exec/foresight.hpp.
+struct Foresight {
+  VirtualTime free_until;
+  Duration reach{};
+  uint32_t failures = 0;  // in a row
+  uint32_t waits_to_pass = 0;
+  foresight::Look* visiting_look = nullptr;
+};
+
 // All of these are for the acting thread of an ordered space.
 
 // An access from then on must stop.

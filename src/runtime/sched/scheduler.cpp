@@ -63,6 +63,7 @@ bool must_park(const Thread& thread) {
 // Runs events until a thread is due.
 [[gnu::noinline, gnu::flatten]] Thread& choose_on_cores(Host& host) {
   auto& queue = host.core.runnable;
+  check_paid();
   host.repeats.forget();
   for (;;) {
     if (queue.empty()) {
@@ -304,6 +305,7 @@ void move_to_own_process() { switch_to(this_thread(), this_thread()); }
 [[gnu::noinline]] void pay_until(VirtualTime due) {
   Host& host = this_host();
   Thread& self = this_thread();
+  host.has_unpaid_code = false;
   if (due < now()) return;  // it has paid ahead
   self.owed = {};
   self.carried = 0;
@@ -347,6 +349,15 @@ void charge_verb(Duration least) {
 void send_errand(AddressSpace& space, void (*run)(const void*), const void* action) {
   this_host().errand = {run, action, link::this_process()};
   link::switch_to(space.real_process());
+}
+
+void hand_over(AddressSpace& space, void (*run)(const void*)) {
+  this_host().errand = {run, &space};
+  slowlight_start_on_stack(&this_thread().stack_pointer, current.dispatch_stack, [] {
+    link::switch_to(static_cast<const AddressSpace*>(this_host().errand.action)->real_process());
+    dispatch_threads();
+  });
+  __builtin_unreachable();
 }
 
 void retire_thread() {

@@ -66,6 +66,9 @@ void run_in(AddressSpace& space, const Action& action) {
   arena().destroy(copy);
 }
 
+// Likewise, but neither this nor `run` returns. That goes on for the acting thread, whose stack it may use.
+[[noreturn]] void hand_over(AddressSpace& space, void (*run)(const void*));
+
 // Frees the calling thread, which has left its process's list.
 [[noreturn]] void retire_thread();
 

@@ -117,7 +117,7 @@ void emulate(const contract::Emulated& instruction, Thread& thread) {
     case Kind::kRandom:  // all threads draw from one stream, in the order of their times
       pay_for_instructions();
       registers.flags = (registers.flags & ~kArithmeticFlags) | kCarryFlag;
-      return operands.set_first(this_host().random.next());
+      return operands.set_first(draw_random());
     case Kind::kRdpid:
       return operands.set_first(thread.core);
     case Kind::kLsl:

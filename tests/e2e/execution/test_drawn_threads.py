@@ -215,3 +215,29 @@ def test_an_arrival_makes_no_bystander_give_way(lab):
         puts("done");""", "-O2", SHARED + "\n" + WOKEN_IN_VAIN)
     programs = (program(index, "./poll", env={"PEER": f"198.18.0.{2 - index}"}) for index in (0, 1))
     check_everywhere(lab, experiment(*programs, host={"cpu": "counted", "cores": 4}), with_kill=False)
+
+
+@pytest.mark.parametrize("seed", SEEDS[:len(SEEDS) // 2])
+def test_processes_at_a_bare_spin_lock_get_it_as_they_would_by_steps(lab, seed):
+    draw = random.Random(seed)
+    turns = run_parties(lab, "processes", draw.randint(2, 4), f"""for (int turn = 0; turn < 5; ++turn) {{
+          while (__atomic_exchange_n(mapped, 1, __ATOMIC_ACQUIRE)) {draw.choice([";", "++own;"])}
+          mapped[1] = mapped[1] * 5 % 1000003 + self, ++mapped[2];
+          for (volatile int k = 0; k < {draw.randint(10, 900)}; ++k) ++own;
+          mapped[0] = 0;
+          {draw.choice(WORKS).format(40)} }}""", 'printf("%ld %ld", mapped[1], mapped[2]);')[1]
+    assert turns in (10, 15, 20)
+
+
+def test_a_long_wait_of_theirs_is_foreseen(lab):
+    """Each try would take the turn from another real process, for half an hour."""
+    build(lab, """mapped = MAP(), mapped[0] = 1;
+        for (int i = 0; i < 3; ++i) {
+          if (fork()) continue;
+          while (__atomic_exchange_n(mapped, 1, __ATOMIC_ACQUIRE));
+          ++mapped[1], mapped[0] = 0, _exit(0);
+        }
+        usleep(80000), mapped[0] = 0;
+        while (wait(0) > 0);
+        printf("%ld", mapped[1]);""", functions=SHARED)
+    assert lab.run(experiment(program(0, "./poll"), host={"cpu": "counted", "cores": 4})).text(0) == "3"
