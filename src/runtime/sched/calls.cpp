@@ -237,7 +237,7 @@ void pause_in_loop(Thread& thread) {
     ++thread.pauses;
   } else {
     charge_fruitless_call(Intent::kWaiting);
-    if (!keeps_turn_by_niceness(thread)) yield_while_waiting();
+    yield_after_poll(thread);
   }
   thread.last_pause = now();
 }

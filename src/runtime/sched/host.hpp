@@ -107,7 +107,7 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
     bool is_in_vain = false;  // the loop that timed it goes on
   } timed;                    // its last computation
   uint32_t pauses = 0;        // since its last call of any kind
-  int32_t yield_credit = 0;   // see keeps_turn_by_niceness
+  Duration overdue_poll{};    // see yield_after_poll
   VirtualTime last_pause = kNever;
   Tracing steps;
 

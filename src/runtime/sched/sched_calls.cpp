@@ -21,7 +21,7 @@ bool is_ordinary(int policy) {
 }
 
 long sys_sched_yield() {
-  if (!keeps_turn_by_niceness(this_thread())) yield_while_waiting();
+  yield_after_poll(this_thread());
   return note_repeatable(0, 0);
 }
 

@@ -287,15 +287,24 @@ void yield_while_waiting() {
   yield_thread();
 }
 
-bool keeps_turn_by_niceness(Thread& self) {
+void yield_after_poll(Thread& self) {
   Host& host = this_host();
-  if (!host.has_niceness || host.cores || is_clock_held()) return false;
-  int8_t nicest = self.nice;
-  for (const Thread& rival : host.core.runnable) nicest = std::max(nicest, rival.nice);
-  self.yield_credit += weight_of_niceness(nicest);
-  if (self.yield_credit < weight_of_niceness(self.nice)) return true;
-  self.yield_credit %= weight_of_niceness(self.nice);
-  return false;
+  const VirtualTime polled = now();
+  yield_while_waiting();
+  if (!host.has_niceness || host.cores) return;
+  const Duration poll = std::max(host.port->config.call_cost, kFruitlessCostMin);
+  while (!self.attention && !is_clock_held()) {
+    int64_t weights = 0;
+    bool is_outweighed = false;
+    for (const Thread& rival : host.core.runnable) {
+      weights += weight_of_niceness(rival.nice);
+      is_outweighed |= rival.nice < self.nice;
+    }
+    if (!is_outweighed) return;
+    const VirtualTime due = polled + poll * weights / weight_of_niceness(self.nice) - self.overdue_poll;
+    if (now() >= due) return void(self.overdue_poll = std::min(now() - due, poll));
+    yield_thread();
+  }
 }
 
 }  // namespace slowlight::runtime

@@ -102,7 +102,8 @@ class Starving {
 // For sched_yield, and a pause that spins.
 void yield_while_waiting();
 
-// Beside a nicer thread, one that polls yields only so often that their rounds follow their weights.
-bool keeps_turn_by_niceness(Thread& self);
+// The same for sched_yield and pause. A thread that is nicer than a rival then sits out turns, until the
+// others have had the time that their weights give them for its poll.
+void yield_after_poll(Thread& self);
 
 }  // namespace slowlight::runtime

@@ -115,6 +115,19 @@ def test_threads_that_spin_on_one_free_core_share_it_by_their_niceness(lab, rest
     assert usual / nice == pytest.approx(1024 / 110, rel=0.1)
 
 
+@pytest.mark.parametrize("rest", ["sched_yield()", "_mm_pause()"])
+def test_a_nicer_bystander_does_not_slow_the_handovers_of_others(lab, rest):
+    build(lab, f"""pthread_create(&(pthread_t){{0}}, 0, stand_by, 0), usleep(100);
+        pthread_create(&(pthread_t){{0}}, 0, answer, 0), start = ns(CLOCK_MONOTONIC);
+        for (int i = 0; i < 2000; ++i) for (rang = 1; rang;) {rest};
+        printf("%ld", (ns(CLOCK_MONOTONIC) - start) / 2000);""",
+          functions=f"""#include <stdlib.h>
+          static void* stand_by(void* unused) {{ for (nice(atoi(getenv("NICE")));;) {rest}; }}
+          static void* answer(void* unused) {{ for (;; rang = 0) while (!rang) {rest}; }}""")
+    output = lab.run(pair(*(program(host, "./poll", env={"NICE": str(19 * host)}) for host in (0, 1))))
+    assert int(output.text(1)) < int(output.text(0)) == 30
+
+
 def test_no_negative_id_has_an_affinity(lab):
     build(lab, """sched_getaffinity(-1, 8, &wide), printf("%m; ");
         wide = 1, sched_setaffinity(-1, 8, &wide), printf("%m");""")
