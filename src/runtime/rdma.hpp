@@ -13,6 +13,8 @@
 
 namespace slowlight::runtime {
 
+struct Mapping;
+
 struct Builtin;
 struct Node;
 
@@ -41,6 +43,11 @@ class Rdma {
 
   // These pages of the running process get other addresses.
   virtual void move_pages(uint64_t begin, uint64_t end, uint64_t destination) = 0;
+
+  // Private pages of the running process are about to become this mapping, or have been it: see
+  // memory/lent_pages.hpp. Their keys follow them.
+  virtual void lend_pages(const Mapping& lent) = 0;
+  virtual void take_back_pages(const Mapping& lent) = 0;
 
   // After a crash, with no process left: forgets all that the connection manager knows.
   virtual void wipe() = 0;

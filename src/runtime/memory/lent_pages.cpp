@@ -46,6 +46,12 @@ void take_back(const Mapping& lent) {
              kPageBytes);
   }
   current.space->protect(lent.begin, lent.end, lent.protection);
+  if (Rdma* rdma = current.host->rdma) rdma->take_back_pages(lent);
+}
+
+long map_lent(const Mapping& lent) {
+  if (Rdma* rdma = current.host->rdma) rdma->lend_pages(lent);
+  return current.space->map(lent);
 }
 
 // `visit` may change the mappings.
@@ -72,12 +78,12 @@ long lend_pages(uint64_t begin, uint64_t end) {
     if (!page) return -EFAULT;
     if (!is_zero_page(page.data)) memcpy(to.memory + (at - begin), page.data, kPageBytes);
   }
-  return current.space->map({.begin = begin,
-                             .end = end,
-                             .protection = PROT_READ | PROT_WRITE,
-                             .shared = true,
-                             .file = file.get(),
-                             .is_lent = true});
+  return map_lent({.begin = begin,
+                   .end = end,
+                   .protection = PROT_READ | PROT_WRITE,
+                   .shared = true,
+                   .file = file.get(),
+                   .is_lent = true});
 }
 
 Loan::Loan(const Mapping& mapping) : pages_(mapping.is_lent ? mapping.file : nullptr) {
@@ -114,7 +120,7 @@ AddressSpace* fork_own_space() {
   });
   AddressSpace* copy = current.space->fork();
   for (const Mapping& lent : in_use) {
-    if (current.space->map(lent) != 0) link::exhausted("map a guest's memory", ENOMEM);
+    if (map_lent(lent) != 0) link::exhausted("map a guest's memory", ENOMEM);
   }
   return copy;
 }

@@ -43,6 +43,8 @@ class Devices final : public Rdma, private nic::Relay {
   void move_pages(uint64_t begin, uint64_t end, uint64_t destination) override {
     memory.move_pages(begin, end, destination);
   }
+  void lend_pages(const Mapping& lent) override { memory.lend_pages(lent); }
+  void take_back_pages(const Mapping& lent) override { memory.take_back_pages(lent); }
 
   void stop_space() override {
     if (current.space->has_other_users()) return;

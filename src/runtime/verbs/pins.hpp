@@ -24,6 +24,8 @@ struct Pin {
   }
 };
 
+inline bool is_private(const Pin& pin) { return !pin.file; }
+
 class Pins {
  public:
   // Of the running process's memory.

@@ -214,8 +214,6 @@ void keep(Pin& part, FileRef& kept) {
   part.file = kept.get();
 }
 
-bool is_private(const Pin& pin) { return !pin.file; }
-
 // Linux has no page to pin there.
 bool is_beyond_file(const Mapping& mapping, uint64_t place) {
   const Node* file = node_of(mapping.file);
@@ -378,21 +376,6 @@ void RegisteredMemory::keep_pages(const Node& file, uint64_t offset) {
   FileRef kept;
   for (Registration& memory : registrations)
     memory.pins.move_parts(offset, UINT64_MAX, is_of_file, [&](Pin& part) { keep(part, kept); });
-}
-
-bool RegisteredMemory::pins_any(uint64_t begin, uint64_t end) const {
-  const auto is_within = [=](const Pin& pin) { return is_private(pin) && pin.within(begin, end).bytes != 0; };
-  for (const Registration& memory : registrations) {
-    if (memory.context.space == current.space && std::ranges::any_of(memory.pins, is_within)) return true;
-  }
-  return false;
-}
-
-void RegisteredMemory::move_pages(uint64_t begin, uint64_t end, uint64_t destination) {
-  for (Registration& memory : registrations) {
-    if (memory.context.space == current.space)
-      memory.pins.move_parts(begin, end, is_private, [&](Pin& part) { part.place += destination - begin; });
-  }
 }
 
 }  // namespace slowlight::runtime::verbs

@@ -27,7 +27,7 @@ struct Registration final : ObjectOf<ObjectKind::kRegistration>, ListNode<Regist
   Use<Domain> domain;
   const uint64_t first_address, length;  // as work requests have them
   Pins pins;
-  const bool is_shared = std::ranges::any_of(pins, &Pin::file);  // with other processes, in part at least
+  bool is_shared = std::ranges::any_of(pins, &Pin::file);  // with other processes, in part at least
 };
 
 class RegisteredMemory {
@@ -48,6 +48,8 @@ class RegisteredMemory {
   void keep_pages(const Node& file, uint64_t offset);
   bool pins_any(uint64_t begin, uint64_t end) const;
   void move_pages(uint64_t begin, uint64_t end, uint64_t destination);
+  void lend_pages(const Mapping& lent);
+  void take_back_pages(const Mapping& lent);
 
   List<Registration, Registration> registrations;
 
