@@ -144,13 +144,10 @@ void library_note_bounded_wait(void) { progress_at = library.now; }
 
 static void set_policy(int policy) { sched_setscheduler_nocheck(current, policy, &(struct sched_param){}); }
 
-static u64 counted(void) { return IS_ENABLED(CONFIG_LIBRARY_COUNTED) ? library_instructions : 0; }
-
 /* The wait stands for the loop's rounds, of which a real clock would have allowed far fewer. So they are free. */
 static void stall(u64 counted_before)
 {
-	if (IS_ENABLED(CONFIG_LIBRARY_COUNTED))
-		library_instructions = min(library_instructions, counted_before);
+	library_uncount_since(counted_before);
 	if (library.now - progress_at > LOCKUP_MS * NSEC_PER_MSEC)
 		panic("soft lockup: a task has spun for %d ms", LOCKUP_MS);
 	library_wait(library.now + STALL_NS);
@@ -160,7 +157,7 @@ static void stall(u64 counted_before)
 static void maybe_spinning_atomically(void)
 {
 	if (atomic_spins == 0)
-		counted_before_atomic_spins = counted();
+		counted_before_atomic_spins = library_counted();
 	if (likely(++atomic_spins < SPINS_ATOMIC) || !library_host_sp || !library.booted)
 		return;
 	if (atomic_spins == SPINS_ATOMIC)
@@ -171,7 +168,7 @@ static void maybe_spinning_atomically(void)
 		atomic_spins = 0; /* the interrupts that are taken look at the clock too */
 		stall(counted_before_atomic_spins);
 		atomic_spins = looks;
-		counted_before_atomic_spins = counted();
+		counted_before_atomic_spins = library_counted();
 	}
 }
 
@@ -188,7 +185,7 @@ void library_maybe_spinning(void)
 	if (is_idle_task(current) || !library_host_sp)
 		return;
 	if (spins == 0)
-		counted_before_spins = counted();
+		counted_before_spins = library_counted();
 	if (likely(++spins < (known ? SPINS_LATER : SPINS_FIRST)) || !library.booted)
 		return;
 	if (!known) {

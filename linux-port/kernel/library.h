@@ -21,6 +21,19 @@ extern char library_call_host[];
 /* For a function of Linux's that the linker puts one of ours in front of. */
 #define WRAPPED(name) typeof(name) __real_##name, __wrap_##name
 
+/* A counted kernel's instructions so far, and the way to make those since then free. */
+static inline u64 library_counted(void)
+{
+	barrier();
+	return IS_ENABLED(CONFIG_LIBRARY_COUNTED) ? library_instructions : 0;
+}
+
+static inline void library_uncount_since(u64 counted)
+{
+	if (IS_ENABLED(CONFIG_LIBRARY_COUNTED))
+		library_instructions = min(library_counted(), counted);
+}
+
 /* A counted kernel is charged for its copies, so it makes them all. */
 #define HAS_NOTED_PAGES (!IS_ENABLED(CONFIG_LIBRARY_COUNTED))
 

@@ -179,7 +179,10 @@ static void pass_up(struct sk_buff *skb)
 	if (HAS_BPF && !library_xdp_passes(skb))
 		return;
 	if (skb->ip_summed == CHECKSUM_COMPLETE) { /* so UDP refuses a bad one now, and not when it is read */
+		u64 counted = library_counted();
+
 		skb->csum = csum_partial(skb->data, skb->len, 0);
+		library_uncount_since(counted); /* that is the card's work */
 		skb->csum_complete_sw = 1;
 	}
 	library_follow(skb);
