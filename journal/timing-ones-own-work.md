@@ -46,6 +46,21 @@ A rate to 0.1% needs a millisecond between them. A program that stamps makes the
 charge the computation, which lets a guess move virtual time; let the clock run ahead, which spoils every timestamp and deadline after it; or fail.
 No costs of the reads help, short of a millisecond each. The run still fails, so `stamps-around-work-fail-the-run` stays open for that clock alone.
 
+## Why no rule covers every order
+
+We looked for one rule, with no guess, under which any order of reads gives the true rate. While computation is free there is none. This is an argument, and nothing was built.
+Let `c` read a clock, `r` the counter, and `W` compute. A rule sees only the reads so far.
+
+- **By costs alone.** `c r W r c` needs the step between the two `r` to be a thousand times that between a `c` and an `r`. Clocks show whole nanoseconds, so either every read of one kind costs a microsecond, or a mixed step costs nothing.
+  But then a loop that reads both never ends. If every second mixed step is free, one stray read shifts the pairs.
+- **By what the counter shows.** In `c r c W`, the program may pair the `r` with either `c`. After `W`, `r c` is true for both only if the two earlier `c` were equal. So the clock must stand still amid mixed reads, and must also move in a loop of them.
+  Wherever it moves, a program can have its pair. Holding it for some reads only makes that rarer, and shows clocks that lie before a packet's timestamp.
+- **By whole microseconds.** `gettimeofday` needs no millisecond, as was said above: it is enough that the second read waits for the next microsecond, and that the counter keeps its distance.
+  But a program that stamps each request would then lose up to a microsecond on each, in silence. That is a worse answer than the failure that it would end.
+- **By seeing the division.** A rehearsal with altered reads could prove that one operand of a division follows the counter, and the other the clock. It sees only up to the next call, and a program may divide at its end.
+
+What remains is to charge the computation, which `host.cpu: counted` does. So `rdtsc-rate-is-wrong-across-free-work` and `stamps-around-work-fail-the-run` stay open.
+
 ## Start-up
 
 A counted program's start-up was free until it read a clock. Each fix added a kind of clock, and files' stamps remained, since counting them ends start-up at a log's first line.

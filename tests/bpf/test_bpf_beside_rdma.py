@@ -22,7 +22,7 @@ NODE = r"""#include <infiniband/verbs.h>
       struct ibv_qp* pair = ibv_create_qp(domain, &(struct ibv_qp_init_attr){
           .send_cq = queue, .recv_cq = queue, .cap = {1, 1, 1, 1}, .qp_type = IBV_QPT_RC});
       struct ibv_qp_attr to = {IBV_QPS_INIT, .path_mtu = IBV_MTU_1024, .dest_qp_num = pair->qp_num,
-          .qp_access_flags = kAccess, .ah_attr = {.is_global = 1, .port_num = 1}, .port_num = 1, .timeout = 14};
+          .qp_access_flags = kAccess, .ah_attr = {.is_global = 1, .port_num = 1}, .port_num = 1};
       ibv_query_gid(context, 1, 0, &to.ah_attr.grh.dgid);
       ibv_modify_qp(pair, &to, IBV_QP_STATE | IBV_QP_PKEY_INDEX | IBV_QP_PORT | IBV_QP_ACCESS_FLAGS);
       to.qp_state = IBV_QPS_RTR;
@@ -43,8 +43,8 @@ NODE = r"""#include <infiniband/verbs.h>
         if (*step == 'f') fork() ? wait(0) : _exit(0);
       }
       for (int i = 0; i < kHalf; ++i) bytes[i] = 1 + i % 251;
-      struct ibv_send_wr write = {.sg_list = &(struct ibv_sge){(long)bytes, kHalf, region->lkey}, .num_sge = 1,
-          .opcode = IBV_WR_RDMA_WRITE, .send_flags = IBV_SEND_SIGNALED,
+      struct ibv_send_wr write = {.sg_list = &(struct ibv_sge){(long)bytes, kHalf, region->lkey},
+          .num_sge = 1, .opcode = IBV_WR_RDMA_WRITE, .send_flags = IBV_SEND_SIGNALED,
           .wr.rdma = {(long)bytes + kHalf, region->rkey}}, *refused;
       struct ibv_wc done;
       if (ibv_post_send(pair, &write, &refused)) return 2;

@@ -189,7 +189,8 @@ def test_the_cards_checksum_costs_the_kernel_nothing(lab):
     build(lab, """static char bytes[1400];
         struct sockaddr_in to = {AF_INET, htons(9), {inet_addr("198.18.0.2")}};
         if (!getenv("NO_CHECK")) {
-          for (int i = 0; i < 500; ++i) recv(fd, bytes, sizeof bytes, 0), start = start ?: ns(CLOCK_MONOTONIC);
+          for (int i = 0; i < 500; ++i)
+            recv(fd, bytes, sizeof bytes, 0), start = start ?: ns(CLOCK_MONOTONIC);
           return printf("%ld", ns(CLOCK_MONOTONIC) - start) < 0;
         }
         setsockopt(fd, SOL_SOCKET, SO_NO_CHECK, &(int){atoi(getenv("NO_CHECK"))}, sizeof(int));
