@@ -8,5 +8,4 @@
 - **Test:** `tests/sync/partition_run_test.cpp` and `long_strides_test.cpp`. In a third of their networks a connection now takes only one unread segment.
 - **Cost:** If a connection is full at an epoch's end, the peer may get its last message only after the sender has closed the epoch.
 
-**What remains.** Rounds outside windows still wait for their prompt frames, as they always have. With `SLOWLIGHT_SEEDS=150`, seed 99 of `form_keeper_test.cpp` stops so in the last round of `Exchange::tune`, at start-up.
-The likely remedy is the same: leave the last round before a report to `rest()`.
+Rounds outside windows had [the same wait](timing-waits-for-a-resting-peer.md).

@@ -91,6 +91,10 @@ void PartitionRun::run_on(const EpochOrder& last, const std::function<bool()>& h
 void PartitionRun::rest(const std::function<bool()>& has_order) {
   carrier_.wait_until([&] { return carrier_.has_sent_prompt_frames() || has_order(); },
                       transport::Wait::kAlone);
+  try {
+    carrier_.idle_until(has_order);
+  } catch (const transport::PeerLost&) {  // It may have left because the run is over.
+  }
 }
 
 EpochResult PartitionRun::play(const EpochOrder& order, PageStore* pages, bool may_shift) {

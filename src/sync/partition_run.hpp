@@ -72,8 +72,8 @@ class PartitionRun {
   // next, and returns once all have the order for that, or have gone as far as they may.
   void run_on(const EpochOrder& last, const std::function<bool()>& has_order);
 
-  // After each epoch has been reported, and any running on: sends what a peer may still lack of the last
-  // round. One that has it all reads nothing before its next order, so that order must not wait for this.
+  // After every report, and any running on. It goes on sending and reading: a peer may be waiting for its
+  // last frames to leave, and the next order for that peer. If one is lost, the next call throws that.
   void rest(const std::function<bool()>& has_order);
 
   // While it sits out, after each epoch: where that ended, and any shift that followed without this one.

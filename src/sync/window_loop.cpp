@@ -85,7 +85,7 @@ std::optional<RunningWindow> WindowLoop::open(const pacing::Pacer& pacer, EpochC
   if (!window) return std::nullopt;
   pace(pacer.window_start(window->floor), costs);
   const auto due = transport::WallClock::now();
-  carrier_.send_prompt_frames();  // of the last round. Only now is it certain that the peers will read on.
+  carrier_.send_prompt_frames();  // of the last round
   auto now = transport::WallClock::now();
   for (; !pacer.has_lease(now); now = transport::WallClock::now()) {
     carrier_.sleep_until(now + 2ms);

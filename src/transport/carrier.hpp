@@ -82,6 +82,9 @@ class Carrier {
   virtual void wait_until(const std::function<bool()>& done, Wait how) = 0;
   virtual void sleep_until(WallClock::time_point time) = 0;
 
+  // For as long as the partition has nothing to do: reads what comes, and neither spins nor looks for losses.
+  virtual void idle_until(const std::function<bool()>& done) { wait_until(done, Wait::kAlone); }
+
   void send_prompt_frames() {
     if (!has_sent_prompt_frames()) wait_until([this] { return has_sent_prompt_frames(); }, Wait::kAlone);
   }

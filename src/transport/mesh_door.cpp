@@ -14,8 +14,10 @@ MeshDoor::MeshDoor(std::function<void(PartitionId)> dial, std::shared_ptr<Datagr
 void MeshDoor::admit(PeerLink link) {
   const std::lock_guard lock(mutex_);
   links_.push_back(std::move(link));
-  eventfd_write(bell_.get(), 1);
+  ring();
 }
+
+void MeshDoor::ring() { eventfd_write(bell_.get(), 1); }
 
 bool MeshDoor::depends_on(PartitionId peer) const {
   const std::lock_guard lock(mutex_);
@@ -45,7 +47,7 @@ void MeshDoor::shut(std::exception_ptr reason) {
   if (closed_) return;
   reason_ = std::move(reason);
   closed_ = true;
-  eventfd_write(bell_.get(), 1);
+  ring();
 }
 
 std::vector<PeerLink> MeshDoor::take_links() {

@@ -35,6 +35,9 @@ class MeshDoor {
 
   void admit(PeerLink link);
 
+  // Wakes the partition, if it waits.
+  void ring();
+
   // Whatever the partition is doing or does next throws Interrupted.
   void close();
 
@@ -68,7 +71,7 @@ class MeshDoor {
   void throw_if_closed() const;
   void shut(std::exception_ptr reason);  // The first reason stays.
 
-  // Readable while links wait, and for good once the door is closed.
+  // Readable after a ring until links are taken, and for good once the door is closed.
   int bell() const { return bell_.get(); }
 
  private:

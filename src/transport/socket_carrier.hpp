@@ -40,6 +40,10 @@ class SocketCarrier final : public Carrier {
   void poll() override { handle_events(0); }
   void wait_until(const std::function<bool()>& done, Wait how) override;
   void sleep_until(WallClock::time_point time) override;
+  // Whoever makes `done` true rings at the door.
+  void idle_until(const std::function<bool()>& done) override {
+    while (!done()) handle_events(-1);
+  }
 
  private:
   struct Connection;

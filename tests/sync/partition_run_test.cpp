@@ -90,6 +90,12 @@ TEST(PartitionRun, the_simulation_catches_a_partition_that_rests_while_a_datagra
   EXPECT_EQ(failure_with(Bug::kRestsWithDatagramsUnacknowledged), "deadlock");
 }
 
+TEST(PartitionRun, one_that_has_reported_still_takes_what_a_peer_is_waiting_to_send) {
+  const Scenario scenario = flood();
+  EXPECT_NO_THROW(Simulation(scenario, 1, Bug::kNone).with_late_frames().run());
+  EXPECT_THROW(Simulation(scenario, 1, Bug::kRestsWithoutReading).with_late_frames().run(), BrokenPromise);
+}
+
 TEST(PartitionRun, the_simulation_catches_frames_that_overtake) {
   EXPECT_NE(failure_with(Bug::kFramesOvertake), "");
 }

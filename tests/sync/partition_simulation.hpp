@@ -54,6 +54,13 @@ class Simulation {
         observer_(scenario, hosts_),
         bug_(bug) {}
 
+  // Before each report, one partition waits until more has left for another than a connection holds. So may
+  // any, after its last round, for copies that the other does not need.
+  Simulation&& with_late_frames() && {
+    has_late_frames_ = true;
+    return std::move(*this);
+  }
+
   Outcome run() && {
     while (now_ < experiment_.stop) run_incarnation();
     outcome_.observed = std::move(observer_).finish();
@@ -61,6 +68,12 @@ class Simulation {
   }
 
  private:
+  // They are of a team that never comes.
+  static void send_late_frames(transport::Carrier& carrier) {
+    for (int frame = 0; frame < 2; ++frame) carrier.send(0, {Bytes(400 << 10, '\x7f'), /*prompt=*/true});
+    carrier.send_prompt_frames();
+  }
+
   Experiment with_any_sync(Experiment experiment) {
     if (random_.below(3) == 0 || has_long_strides_) experiment.sync = SyncMode::kCausal;
     return experiment;
@@ -136,6 +149,12 @@ class Simulation {
     const auto check = [&] {
       if (placement.partitions > 1) check_skew(times, bound);
     };
+    size_t at_work = runs.size();  // the next order comes only once all have reported
+    const auto report = [&](PartitionId id) {
+      if (has_late_frames_ && id == 1) send_late_frames(network.carrier(id));
+      --at_work;
+      runs[id]->rest([&] { return at_work == 0; });
+    };
     network.run(
         [&](PartitionId id) {
           PartitionRun& run =
@@ -145,6 +164,7 @@ class Simulation {
           run.keep_shape(kept_shape, kept_parking);
           // Only one thread can have the turn, but it uses the lanes as several would.
           run.begin(std::make_unique<Pool>(hosts_), saved, 1, false);
+          report(id);
         },
         check);
     PartitionId first = placement.team().front();
@@ -169,21 +189,23 @@ class Simulation {
       if (placement.partitions > 1 && shifts_.below(3) == 0)
         shift = {place(placement.partitions, shifts_), [] { return nullptr; }, to_ns(now_) % 2 == 0};
       if (shift) shift->placement.cut = placement.cut;
-      size_t at_work = runs.size();  // the next order comes only once all have stopped
+      at_work = runs.size();
       network.run(
           [&](PartitionId id) {
             if (uint32_t windows = id % 3; !was_late)
               runs[id]->run_on(last, [&] { return windows == 0 || --windows == 0; });
+            // Its order may come after its peers' first frames.
+            if (uint32_t looks = id % 2 * 4; was_late || !last.next_end)
+              runs[id]->rest([&] { return looks == 0 || --looks == 0; });
             if (runs[id]->plan().sits_out() &&
                 (!shift || !std::ranges::binary_search(shift->placement.team(), id)))
-              return void(--at_work);
+              return report(id);
             results[id] = runs[id]->run_epoch(order, stores[id], shift ? &*shift : nullptr);
             if (is_late) {
               if (!runs[id]->plan().sits_out()) bound = runs[id]->plan().skew_bound;  // after a shift
               runs[id]->run_on(order, [] { return false; });
             }
-            --at_work;
-            runs[id]->rest([&] { return at_work == 0; });
+            report(id);
           },
           check);
       const EpochCosts costs = results[first].costs;
@@ -259,7 +281,7 @@ class Simulation {
     if (record.full_connections > 0) outcome_.seen.insert("full connection");
   }
 
-  bool has_long_strides_;
+  bool has_long_strides_, has_late_frames_ = false;
   Random random_, shifts_, teams_, runs_on_;
   Experiment experiment_;
   Layout layout_;

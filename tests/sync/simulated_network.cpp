@@ -96,10 +96,19 @@ class SimulatedNetwork::Machine final : public transport::Carrier {
     const Time start = network_.now_;
     transport::LongWait long_wait({});
     for (transport::WallClock::duration alarm{}; !done(); wait()) {
-      if (network_.now_ - std::max(start, network_.last_delivery_) > kDeadlockAfter)
-        throw BrokenPromise("deadlock");
+      watch_for_deadlock(start);
       long_wait.tend(network_.now_ - start, paths);
       if (std::exchange(alarm, long_wait.due()) != long_wait.due()) network_.wake(self_, start + alarm);
+    }
+  }
+
+  void idle_until(const std::function<bool()>& done) override {
+    if (network_.bug_ == Bug::kRoundEndsWithItsMessageUnsent || network_.bug_ == Bug::kRestsWithoutReading)
+      return;
+    const Time start = network_.now_;
+    for (Time alarm = start; !done(); wait()) {
+      watch_for_deadlock(start);
+      if (network_.now_ >= alarm) network_.wake(self_, alarm = network_.now_ + 1ms);
     }
   }
 
@@ -117,6 +126,11 @@ class SimulatedNetwork::Machine final : public transport::Carrier {
   bool finished = false;
 
  private:
+  void watch_for_deadlock(Time start) const {
+    if (network_.now_ - std::max(start, network_.last_delivery_) > kDeadlockAfter)
+      throw BrokenPromise("deadlock");
+  }
+
   void wait() {
     if (network_.random_.below(300) == 0) {
       ++network_.record_.pauses;

@@ -30,7 +30,8 @@ class SimulatedNetwork {
     kNone,
     kRoundEndsWithItsMessageUnsent,
     kFramesOvertake,
-    kRestsWithDatagramsUnacknowledged
+    kRestsWithDatagramsUnacknowledged,
+    kRestsWithoutReading
   };
 
   struct Record {

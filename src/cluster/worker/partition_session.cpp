@@ -100,7 +100,23 @@ void PartitionSession::start(std::shared_ptr<FetchedCheckpoint> checkpoint, Done
       throw;
     }
   };
-  on_thread(std::move(work), std::move(done));
+  on_run(std::move(work), done);
+  await_order({}, std::move(done));
+}
+
+// Each order ends the wait that followed the last, and is followed by one itself.
+void PartitionSession::await_order(const EpochOrder& last, Done done) {
+  const auto await = [this, last, orders = ++orders_] {
+    const auto has_order = [&] { return orders_ > orders; };
+    run_->run_on(last, has_order);
+    rests_after_ = orders;
+    const IdleClock::Sleep sleep(&surroundings_.warmer.idle_clock());
+    run_->rest(has_order);
+  };
+  links_->door().ring();
+  on_run(await, [done = std::move(done)](const std::exception_ptr& error) {
+    if (error) done(error);
+  });
 }
 
 void PartitionSession::build(FetchedCheckpoint* checkpoint) {
@@ -166,20 +182,13 @@ void PartitionSession::run_epoch(const EpochOrder& order, PageStore* pages,
         if (result->ending != Ending::kNone) run_->hosts().dismiss();  // beside the last commit
       },
       done);
-  const auto await_order = [this, order, orders = ++orders_] {
-    const auto has_order = [&] { return orders_ > orders; };
-    run_->run_on(order, has_order);
-    rests_after_ = orders;
-    run_->rest(has_order);
-  };
-  on_run(await_order, [done = std::move(done)](const std::exception_ptr& error) {
-    if (error) done(error);
-  });
+  await_order(order, std::move(done));
 }
 
 void PartitionSession::sit_out(VirtualTime end, std::optional<placement::Placement> shifted, Done done) {
   on_run([this, end, shifted = std::move(shifted)] { run_->follow(end, shifted ? &*shifted : nullptr); },
-         std::move(done));
+         done);
+  await_order({}, std::move(done));
 }
 
 // The flows of the hosts to come are drawn beside the epoch.

@@ -52,6 +52,7 @@ class PartitionSession final : public Session {
  private:
   void on_thread(std::function<void()> work, Done done);
   void on_run(std::function<void()> work, Done done);
+  void await_order(const EpochOrder& last, Done done);
   bool is_far() const;
   void load_inputs();
   void build(FetchedCheckpoint* checkpoint);
@@ -73,7 +74,8 @@ class PartitionSession final : public Session {
   size_t jobs_ = 0;  // on the thread
   bool resting_ = false, has_told_failure_ = false;
   std::atomic<uint64_t> orders_ = 0;
-  std::atomic<uint64_t> rests_after_ = 0;      // so many of them, once it has nothing left to do but send
+  std::atomic<uint64_t> rests_after_ =
+      0;  // so many of them, once it has nothing left to do but send and read
   std::optional<placement::Placement> shift_;  // after the next epoch
 
   std::mutex mutex_;  // guards the next two, and the setting of closed_

@@ -50,7 +50,7 @@ class Exchange {
   void post(const Share& share, VirtualTime bodies_due = kTimeZero, const Spread& spread = {});
 
   // Calls `meanwhile` before each look for more frames. It must not read the mesh. Prompt frames may be left
-  // unsent: a peer that has had them by another way may come to rest, and read no more.
+  // unsent.
   Share await_total(const std::function<void()>& meanwhile = {});
 
   // The same, and sends those.
