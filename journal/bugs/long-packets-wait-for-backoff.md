@@ -6,4 +6,6 @@
 - **Fix:** That end then limits its kernel's wait to a second, by `TCP_RTO_MAX_MS`, for as long as it resends. The limit is not set for good, since Linux gives up after 15 unanswered probes, however close they are.
 - **Test:** `tests/faults/test_short_cuts.py`, `test_losing_only_long_packets_is_ridden_out[plain]`
 - **Cost:** One packet a second during such a loss.
-- **What remains:** A kernel before 6.15 that refuses the filter, and packets that the accepting end's own firewall drops, which count as probes.
+
+That left kernels before 6.15, and packets that the accepting end's own firewall drops, which count as probes. There the leg now turns deaf by `IP_MINTTL`, which any user may set, so the dialer makes a new one.
+Unlike the filter it also drops a reset and the answer to a try that got through, so it comes last, and can cost 2.5 s. The test is the case `[own firewall]`. No kernel before 6.15 was at hand.

@@ -64,8 +64,9 @@ void look_at(const std::shared_ptr<Accepted>& accepted) {
     accepted->deaf_looks = 0;
     if (is_stuck) stream->set_deaf(true);
   }
-  const bool cannot_turn_deaf = is_stuck && !stream->is_deaf() && accepted->deaf_looks == 0;
-  stream->set_insistent(cannot_turn_deaf && health.resending && health.in_flight && health.awaiting);
+  const bool lacks_filter = is_stuck && !stream->is_deaf() && accepted->deaf_looks == 0;
+  const bool may_insist = lacks_filter && health.resending && health.in_flight && health.awaiting;
+  if (!stream->set_insistent(may_insist) && lacks_filter) stream->turn_wholly_deaf();
   set_for_next_look(accepted->timer);
   accepted->timer.async_wait([accepted](asio::error_code) { look_at(accepted); });
 }

@@ -252,14 +252,28 @@ void Stream::set_deaf(bool is_deaf) {
   is_deaf_ = setsockopt(socket_, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) == 0;
 }
 
-void Stream::hear_again() {
-  const int unused = 0;
-  if (is_deaf_.exchange(false)) setsockopt(socket_, SOL_SOCKET, SO_DETACH_FILTER, &unused, sizeof unused);
+// An IPv6 socket may carry either version.
+bool Stream::demand_hops_left(int hops) {
+  setsockopt(socket_, IPPROTO_IPV6, IPV6_MINHOPCOUNT, &hops, sizeof hops);
+  return setsockopt(socket_, IPPROTO_IP, IP_MINTTL, &hops, sizeof hops) == 0;
 }
 
-void Stream::set_insistent(bool is_insistent) {
+void Stream::turn_wholly_deaf() {
+  const std::lock_guard lock(sending_);
+  if (!closed_) is_deaf_ = demand_hops_left(UINT8_MAX);
+}
+
+void Stream::hear_again() {
+  if (!is_deaf_.exchange(false)) return;
+  const int unused = 0;
+  setsockopt(socket_, SOL_SOCKET, SO_DETACH_FILTER, &unused, sizeof unused);
+  demand_hops_left(0);
+}
+
+bool Stream::set_insistent(bool is_insistent) {
   const std::lock_guard lock(sending_);
   if (!closed_) insist(is_insistent);
+  return usual_wait_ms_max_ != 0;
 }
 
 void Stream::insist(bool is_insistent) {

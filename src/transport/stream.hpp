@@ -85,11 +85,13 @@ class Stream {
   // While deaf, the newest leg takes no packet but those that end it, and those which show that something
   // that it has sent since has arrived. A new leg hears.
   void set_deaf(bool is_deaf);
+  // Where the kernel refuses the filter for that: the leg takes no packet at all.
+  void turn_wholly_deaf();
   bool is_deaf() const { return is_deaf_; }
 
   // While it is insistent, the newest leg's kernel tries again each second, if it is Linux 6.15 or later.
-  // Not for a leg that probes, which the kernel would give up after 15 tries.
-  void set_insistent(bool is_insistent);
+  // Not for a leg that probes, which the kernel would give up after 15 tries. Returns whether it is.
+  bool set_insistent(bool is_insistent);
 
   // Where the newest leg leads, and how many bytes fit in each of its packets.
   std::pair<asio::ip::udp::endpoint, size_t> path();
@@ -114,6 +116,7 @@ class Stream {
   };
 
   void hear_again();
+  bool demand_hops_left(int hops);
   void insist(bool is_insistent);
   bool write_until(uint64_t end);
   uint64_t acknowledged() const;

@@ -164,6 +164,27 @@ TEST(Stream, a_deaf_leg_hears_once_something_that_it_has_sent_since_has_arrived)
   EXPECT_TRUE(soon([&] { return accepted.health().acknowledged > 0; }));
 }
 
+TEST(Stream, any_user_can_make_a_leg_wholly_deaf) {
+  using Tcp = asio::ip::tcp;
+  asio::io_context io;
+  Tcp::acceptor acceptor(io, {asio::ip::address_v4::loopback(), 0});
+  Tcp::socket dialed(io);
+  dialed.connect(acceptor.local_endpoint());
+  Stream dialer{Fd(dialed.release())}, accepted{Fd(acceptor.accept().release())};
+  Bytes space(100, '\0');
+  ASSERT_TRUE(soon([&] { return !dialer.health().in_flight && !accepted.health().in_flight; }));
+
+  accepted.turn_wholly_deaf();
+  dialer.queue("late");
+  dialer.flush();
+  ASSERT_TRUE(soon([&] { return dialer.health().resending; }));
+  EXPECT_EQ(accepted.receive(space), 0);
+  accepted.set_deaf(false);
+  accepted.queue("answered");
+  accepted.flush();
+  EXPECT_TRUE(soon([&] { return !accepted.health().in_flight; }));
+}
+
 TEST(Stream, a_receiver_sees_that_its_acknowledgements_are_lost) {
   if (tcp_filters_are_forbidden()) GTEST_SKIP() << "this user may not filter a TCP socket";
   using Tcp = asio::ip::tcp;
