@@ -57,7 +57,9 @@ void MeshLinks::give_up(PartitionId peer, const std::string& cause) {
   settings_.on_unreachable(std::make_exception_ptr(Unreachable(settings_.addresses[peer], cause)));
 }
 
-void MeshLinks::tick(WallDuration elapsed) {
+void MeshLinks::tick(WallDuration elapsed, int64_t clock_ns) {
+  stood_ = std::exchange(clock_ns_, clock_ns) == clock_ns ? stood_ + elapsed : 0s;
+
   // A peer turns a dialer away until it has its own assignment.
   for (Dial& dial : dials_) {
     if (!door_.depends_on(dial.peer)) continue;
@@ -91,6 +93,9 @@ void MeshLinks::tick(WallDuration elapsed) {
     return true;
   });
 }
+
+// Frames may take a detour round a link that has stalled.
+bool MeshLinks::is_stalled() const { return stalled_ && stood_ >= 2 * kLookInterval; }
 
 void MeshLinks::close() {
   closed_ = true;

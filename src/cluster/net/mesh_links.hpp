@@ -34,10 +34,10 @@ class MeshLinks : public std::enable_shared_from_this<MeshLinks> {
   // Takes the connection if it is meant for this partition in this incarnation, and otherwise closes it.
   void offer(const request::Link& link, transport::Connection& connection);
 
-  void tick(WallDuration elapsed);
+  void tick(WallDuration elapsed, int64_t clock_ns);  // the partition's
 
-  // Some link has been unanswered for about a second or more.
-  bool is_stalled() const { return stalled_; }
+  // Some link has been unanswered for about a second or more, and the clock stands.
+  bool is_stalled() const;
 
   bool is_dialing() const { return !dials_.empty(); }
 
@@ -69,6 +69,8 @@ class MeshLinks : public std::enable_shared_from_this<MeshLinks> {
   std::list<Dial> dials_;
   std::list<Watch> watches_;
   WallDuration since_look_{};
+  int64_t clock_ns_ = 0;
+  WallDuration stood_{};  // since that last changed
   bool stalled_ = false;
   bool closed_ = false;
 };

@@ -103,7 +103,7 @@ class WorkerProcess final : private Membership {
     warmer_.tick(elapsed);
     siblings_.reap();
     patience_ = worker_.failure_timeout();
-    if (const auto links = links_.lock()) links->tick(elapsed);
+    if (const auto links = links_.lock()) links->tick(elapsed, clock_.read().clock_ns);
     if (room_.complaint().empty()) watch_.tick(elapsed, worker_.failure_timeout());
     keep_up(elapsed, watch_.hangs() ? watch_.complaint() : "");
   }
