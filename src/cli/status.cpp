@@ -72,7 +72,8 @@ Json sweep_status(const Path& folder) {
     if (state == "aborted" && is_going && (listed_status.empty() || listed_status == "running"))
       state = "waiting";
     const Path ledger = folder / name / kLedgerFolder;
-    if (state != "complete" && is_directory(ledger) && LocalDisk(ledger).is_locked()) {
+    const bool lacks_machine = is_going && listed_status.empty();
+    if (state != "complete" && !lacks_machine && is_directory(ledger) && LocalDisk(ledger).is_locked()) {
       state = "running";
     } else if (state == "running") {
       state = "waiting";

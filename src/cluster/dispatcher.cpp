@@ -11,7 +11,12 @@ Dispatcher::Dispatcher(Run::Surroundings surroundings, Scheduler::Settings setti
     : surroundings_(std::move(surroundings)),
       shares_machines_(shares_machines),
       batch_(std::move(batch)),
-      scheduler_(settings, batch_.demands, *this) {}
+      scheduler_(settings, batch_.demands, *this) {
+  for (JobId job = 0; job < batch_.demands.size(); ++job) {
+    if (batch_.demands[job].run) holders_[job];
+  }
+  surroundings_.pool.add_reader(*this);
+}
 
 void Dispatcher::on_surveyed(WorkerId worker, message::Surveyed survey) {
   const MachineInfo& info = surroundings_.pool.machine(worker);
@@ -19,6 +24,10 @@ void Dispatcher::on_surveyed(WorkerId worker, message::Surveyed survey) {
       std::ranges::none_of(workers_, [&](auto each) { return each.second == survey.family; });
   if (!workers_.emplace(worker, survey.family).second) return;
   if (is_first) {
+    for (auto& [job, machines] : holders_) {
+      if (const auto run = batch_.demands[job].run; run && survey.runs.contains(*run))
+        machines.insert(survey.family);
+    }
     scheduler_.on_machine(survey.family,
                           {.name = info.name.empty() ? "the worker at " + info.address : info.name,
                            .room = {info.threads, survey.memory_bytes, survey.processes},
@@ -26,6 +35,13 @@ void Dispatcher::on_surveyed(WorkerId worker, message::Surveyed survey) {
                            .runs = std::move(survey.runs)});
   }
   scheduler_.on_worker(survey.family, worker);
+}
+
+bool Dispatcher::has_left_records(WorkerId worker) const {
+  const auto known = workers_.find(worker);
+  return known != workers_.end() && std::ranges::any_of(holders_, [&](const auto& entry) {
+           return !attempts_.contains(entry.first) && entry.second.contains(known->second);
+         });
 }
 
 void Dispatcher::on_outranked(WorkerId worker, const Message& message) {
@@ -46,6 +62,8 @@ void Dispatcher::tick(WallDuration elapsed) {
     attempt.run->tick(elapsed);
     hand_over(attempt);
     if (const Coordinator* coordinator = attempt.run->coordinator()) observe(entry.first, *coordinator);
+    if (const bool waits = scheduler_.is_stranded(entry.first); std::exchange(attempt.waits, waits) != waits)
+      batch_.on_wait(entry.first, waits);
     if (attempt.run->outcome()) conclude(entry.first, *attempt.run);
     return attempt.run->outcome() != nullptr;
   });
@@ -78,8 +96,13 @@ void Dispatcher::observe(JobId job, const Coordinator& coordinator) {
   }
   if (!coordinator.has_run() || coordinator.phase() < Coordinator::Phase::kRunning) return;
   const double reached_s = to_seconds(coordinator.reached() - kTimeZero);
-  if (std::exchange(attempts_.at(job).incarnation, coordinator.incarnation()) != coordinator.incarnation())
+  if (std::exchange(attempts_.at(job).incarnation, coordinator.incarnation()) != coordinator.incarnation()) {
     scheduler_.on_running(job, reached_s);
+    holders_[job].clear();
+    for (const WorkerId worker : coordinator.workers().assigned()) {
+      if (workers_.contains(worker)) holders_[job].insert(workers_.at(worker));
+    }
+  }
   scheduler_.on_progress(job, reached_s);
   if (coordinator.phase() == Coordinator::Phase::kEnded && coordinator.outcome().status == Status::kComplete)
     scheduler_.on_finished(job);
@@ -87,9 +110,10 @@ void Dispatcher::observe(JobId job, const Coordinator& coordinator) {
 
 void Dispatcher::conclude(JobId job, Run& run) {
   const Outcome& outcome = *run.outcome();
+  if (outcome.ends_for_good()) holders_.erase(job);
   if (scheduler_.on_end(job, outcome)) {
     if (outcome.status != Status::kRefused) to_resume_.insert(job);
-    return batch_.on_queued_again(job);
+    return batch_.on_wait(job, true);
   }
   report_end(job, outcome);
 }

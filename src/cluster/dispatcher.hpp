@@ -16,16 +16,17 @@ struct Batch {
   uint32_t workers_each = 0;    // zero: by its size
   bool has_other_runs = false;  // that are unfinished, and whose state lies with that of these
   std::function<Job(JobId job)> job_for;
-  std::function<void(JobId job)> on_queued_again;
+  std::function<void(JobId job, bool waits)> on_wait;               // for a machine, once it has begun
   std::function<void(JobId job, const Outcome&)> on_end;            // once for each
   std::function<std::string(const Scheduler::Progress&)> describe;  // for the progress line
   LocalDisk* folder = nullptr;  // of the outputs, which is watched also while no run is under way
 };
 
-class Dispatcher final : private Scheduler::Orders {
+class Dispatcher final : private Scheduler::Orders, private DiskReader {
  public:
   // Without `shares_machines`, no worker is asked to start others.
   Dispatcher(Run::Surroundings surroundings, Scheduler::Settings settings, bool shares_machines, Batch batch);
+  ~Dispatcher() override { surroundings_.pool.remove_reader(*this); }
 
   void on_joined(WorkerId worker) { surroundings_.pool.send(worker, {.body = message::Survey{}}); }
   void on_surveyed(WorkerId worker, message::Surveyed survey);
@@ -46,6 +47,7 @@ class Dispatcher final : private Scheduler::Orders {
     std::optional<uint32_t> recoveries;      // when it was last looked at
     std::optional<size_t> epochs;            // likewise
     std::optional<Incarnation> incarnation;  // the last that has run
+    bool waits = false;
   };
 
   void claim(WorkerId worker, uint64_t number, JobId job, Room room, bool is_guess) override;
@@ -57,6 +59,10 @@ class Dispatcher final : private Scheduler::Orders {
   void add_worker(MachineId machine) override;
   void report_end(JobId job, const Outcome& outcome) override;
   void notify(const std::string& text) override { surroundings_.progress.say(text); }
+
+  // A run that is under way looks after its own state.
+  bool needs(WorkerId worker) const override { return !workers_.contains(worker); }
+  bool has_left_records(WorkerId worker) const override;
 
   void hand_over(Attempt& attempt);
   void observe(JobId job, const Coordinator& coordinator);
@@ -70,6 +76,7 @@ class Dispatcher final : private Scheduler::Orders {
   std::map<WorkerId, MachineId> workers_;  // that the scheduler knows
   std::map<JobId, Attempt> attempts_;
   std::set<JobId> to_resume_;
+  std::map<JobId, std::set<MachineId>> holders_;  // of the state of runs that can go on
   DiskWatch watch_{surroundings_.io, *batch_.folder};
 };
 

@@ -91,7 +91,7 @@ class Sweep {
              .workers_each = workers_each,
              .has_other_runs = is_local && has_state_of_other_runs(output_, folders_in_use()),
              .job_for = [this](JobId job) { return job_for(pending_[job]); },
-             .on_queued_again = [this](JobId job) { show_status(pending_[job], ""); },
+             .on_wait = [this](JobId job, bool waits) { show_status(pending_[job], waits ? "" : "running"); },
              .on_end = [this](JobId job, const Outcome& outcome) { on_end(pending_[job], outcome); },
              .describe = [this](const Scheduler::Progress& progress) { return publish(describe(progress)); },
              .folder = &folder_->disk()});

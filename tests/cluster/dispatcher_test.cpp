@@ -36,7 +36,7 @@ TEST(Dispatcher, a_run_that_is_evicted_while_it_opens_goes_back_to_the_queue) {
                              [&](JobId) {
                                return Job{folder.path() / "evicted", load};
                              },
-                         .on_queued_again = [&](JobId) { is_queued = true; },
+                         .on_wait = [&](JobId, bool waits) { is_queued = waits; },
                          .on_end = [&](JobId, const Outcome&) { is_queued = false; },
                          .describe = [](const Scheduler::Progress&) { return ""; },
                          .folder = &folder});

@@ -61,6 +61,7 @@ class Pool final : private Scheduler::Orders {
   size_t evictions = 0;
   std::map<JobId, Status> ends;
   std::map<JobId, std::vector<MachineId>> places;
+  std::map<JobId, double> last_lent_s;
   std::vector<std::string> notes;
 
  private:
@@ -220,6 +221,7 @@ class Pool final : private Scheduler::Orders {
     worker.works = true;
     running_.at(job).ready_s = now_s + 0.2;
     places[job].push_back(worker.box);
+    last_lent_s[job] = now_s;
   }
 
   void recall(JobId job, WorkerId id) override {

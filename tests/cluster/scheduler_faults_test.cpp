@@ -73,6 +73,17 @@ TEST_F(SchedulerFaults, a_run_that_loses_its_machine_is_given_up_only_if_it_does
   }
 }
 
+TEST_F(SchedulerFaults, a_run_counts_as_waiting_while_it_has_no_machine) {
+  start(1, 1, 1);
+  next_crew();
+  scheduler_->on_lost(0);
+  EXPECT_EQ(scheduler_->progress().running, 0);
+  EXPECT_EQ(scheduler_->progress().waiting, 1);
+  join(0);
+  next_crew();
+  EXPECT_EQ(scheduler_->progress().running, 1);
+}
+
 TEST_F(SchedulerFaults, no_run_is_put_across_a_known_cut) {
   start(3, 2, 10);
   int cut_runs = 0;

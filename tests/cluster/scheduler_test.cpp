@@ -58,9 +58,19 @@ TEST(Scheduler, runs_that_grow_make_room_for_each_other) {
   EXPECT_GT(at_once.kills, 0);
 }
 
-TEST(Scheduler, a_run_that_no_memory_holds_is_given_up) {
-  const Pool pool(std::vector<Box>(2, {.room = {2, 4 * kGiB, 10'000}}), {{.memory_bytes = 5 * kGiB}, {}, {}});
-  EXPECT_EQ(pool.complete(), 2);
+TEST(Scheduler, a_run_is_given_up_only_if_the_memory_of_all_does_not_hold_it) {
+  const std::vector<Box> boxes(2, {.room = {2, 4 * kGiB, 10'000}});
+  EXPECT_EQ(Pool(boxes, {{.memory_bytes = 5 * kGiB}, {}, {}}).complete(), 3);
+  EXPECT_EQ(Pool(boxes, {{.memory_bytes = 9 * kGiB}, {}, {}}).complete(), 2);
+}
+
+TEST(Scheduler, a_run_that_loses_its_machine_is_not_passed_by_smaller_ones) {
+  std::vector<Task> tasks = unequal(40);
+  tasks[0] = {.work_s = 60, .hosts = 700};
+  const Pool pool(
+      {{.room = {1, 8 * kGiB, 10'000}, .dies_s = 20}, {.room = {8, 4 * kGiB, 10'000}, .joins_s = 1}}, tasks);
+  EXPECT_THAT(pool.places.at(0), testing::ElementsAre(0, 1));
+  EXPECT_LT(pool.last_lent_s.at(0), 20 + 32);  // by when all that were under way have ended
 }
 
 TEST(Scheduler, a_slow_run_moves_to_a_spare) {
@@ -98,7 +108,7 @@ TEST(Scheduler, a_run_that_no_machine_can_take_holds_up_no_other) {
   tasks[0].is_poison = true;
   const Pool pool(std::vector<Box>(16), tasks);
   EXPECT_EQ(pool.complete(), 63);
-  EXPECT_EQ(pool.places.at(0).size(), 16);
+  EXPECT_EQ(pool.places.at(0).size(), 2 * 16);  // each alone, and then all at once
   EXPECT_LT(pool.now_s, 60);
 }
 

@@ -46,8 +46,13 @@ Scheduler::Scheduler(Settings settings, const std::vector<Demand>& demands, Orde
   }
 }
 
-Scheduler::Place Scheduler::place_of(JobId job) const {
-  return {!jobs_[job].demand.run, -jobs_[job].demand.work(), job};
+Scheduler::Place Scheduler::place_of(JobId id) const {
+  const Job& job = jobs_[id];
+  const Turn turn = job.needs_all    ? Turn::kLastTry
+                    : job.demand.run ? Turn::kResumed
+                    : job.has_begun  ? Turn::kPutBack
+                                     : Turn::kNew;
+  return {turn, -job.demand.work(), id};
 }
 
 void Scheduler::on_machine(MachineId machine, Offer offer) {
@@ -260,10 +265,11 @@ void Scheduler::on_finished(JobId id) {
 bool Scheduler::on_end(JobId id, const Outcome& outcome) {
   Attempt attempt = std::move(running_.extract(id).mapped());
   Job& job = jobs_[id];
-  const bool is_stranded = !attempt.is_finished && std::ranges::all_of(attempt.seats, &Seat::is_retired);
+  const bool is_stranded = attempt.is_stranded() && outcome.status == Status::kAborted;
   for (const Seat& seat : attempt.seats) vacate(seat);
   next_seating_ = now_;
   job.has_begun = true;
+  job.width_failed = std::max(job.width_failed, attempt.width);
 
   if (attempt.is_evicted && !attempt.was_refused && outcome.status == Status::kAborted) {
     queue_.insert(place_of(id));
@@ -271,12 +277,13 @@ bool Scheduler::on_end(JobId id, const Outcome& outcome) {
   }
   const bool may_go_on =
       outcome.status == Status::kRefused || (outcome.status == Status::kAborted && settings_.retries);
-  if (may_go_on && (attempt.was_refused ||
-                    (is_stranded && outcome.status == Status::kAborted && job.retries++ < kRetriesMax))) {
+  if (may_go_on && !job.needs_all &&
+      (attempt.was_refused || (is_stranded && (job.retries++ < kRetriesMax || try_again_on_all(id))))) {
     job.refusal = outcome;
     queue_.insert(place_of(id));
     return true;
   }
+  if (job.needs_all) lift_bars(id);
   work_left_ -= job.demand.work();
   if (outcome.status == Status::kComplete) work_done_ += job.demand.work();
   return false;
@@ -287,6 +294,30 @@ void Scheduler::lift_bars(JobId job) {
   for (auto& [name, record] : records_) {
     if (record.barred_by == job) record.barred_until = {};
   }
+}
+
+// Before it is given up: it may have been killed only because it shared its machines.
+bool Scheduler::try_again_alone(JobId id) {
+  Job& job = jobs_[id];
+  const bool has_had_all = std::ranges::all_of(machines_, [&](const auto& entry) {
+    return job.memory_bytes_failed >= entry.second.offer.room.memory_bytes;
+  });
+  if (job.memory_bytes_failed == 0 || has_had_all) return false;
+  job.memory_bytes = job.memory_bytes_failed = UINT64_MAX;
+  job.refused_by.clear();
+  lift_bars(id);
+  return true;
+}
+
+// And then it may be too large for any of them.
+bool Scheduler::try_again_on_all(JobId id) {
+  Job& job = jobs_[id];
+  const auto most = std::min<uint64_t>({records_.size(), settings_.machines_max, job.demand.hosts});
+  if (settings_.each > 0 || job.width_failed >= most) return false;
+  job.needs_all = true;
+  job.refused_by.clear();
+  lift_bars(id);
+  return true;
 }
 
 void Scheduler::give_up(JobId job, const Outcome& outcome) {
@@ -327,7 +358,7 @@ Scheduler::Progress Scheduler::progress() const {
   double longest_s = 0;
   size_t started = 0;
   for (const auto& [id, attempt] : running_) {
-    started += attempt.has_started;
+    started += attempt.has_started && !attempt.is_stranded();
     const Demand& demand = jobs_[id].demand;
     const double done = std::min(attempt.reached_s, demand.length_s) * demand.weight;
     under_way += done;

@@ -2,8 +2,9 @@
 //
 // A run takes a seat: one worker, and some of the cores and memory of that worker's machine. Small runs share
 // a machine, whose first worker starts more as they are needed. A run that needs several machines has each to
-// itself. Runs that have begun go first, to the machine that holds their state, and then the longest. Near
-// the end, a run that crawls moves to a machine that is idle. So does one slow part of a run, at any time.
+// itself. Runs that have begun go first, to the machine that holds their state, and then the longest. If one
+// that has begun finds no room, a machine is kept for it. Near the end, a run that crawls moves to a machine
+// that is idle. So does one slow part of a run, at any time.
 //
 // Other sweeps may be using the machine, so a seat counts only once its worker has claimed that room there. A
 // run starts when all its seats do. If one is refused it gives up the rest, so no two sweeps wait for each
@@ -13,9 +14,11 @@
 // queue. Until something is known of a run it claims over half of its machine, so that no two such meet.
 //
 // A failure cannot tell an unfit machine from a run that no machine can take. So the run never goes back
-// there, but only its first failures keep other runs away, and not for good.
+// there, but only its first failures keep other runs away, and not for good. Before it is given up, it has a
+// machine to itself, and then all at once.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -121,6 +124,8 @@ class Scheduler {
 
   bool is_done() const { return queue_.empty() && running_.empty(); }
   Progress progress() const;
+  // It has started, and has since been left with no machine to work on.
+  bool is_stranded(JobId job) const { return running_.at(job).is_stranded(); }
 
  private:
   struct Seat {
@@ -150,6 +155,10 @@ class Scheduler {
     std::optional<std::pair<WallDuration, double>> mark;
     std::optional<double> pace;
 
+    bool is_stranded() const {
+      return !is_finished &&
+             std::ranges::all_of(seats, [](const Seat& seat) { return seat.is_retired || !seat.is_lent; });
+    }
     void forget_pace() {
       mark.reset();
       pace.reset();
@@ -165,6 +174,8 @@ class Scheduler {
     uint64_t memory_bytes = 0;         // that it is known or feared to need
     uint64_t memory_bytes_failed = 0;  // the most that it had claimed at a setback
     bool has_begun = false;            // in an earlier attempt of this sweep
+    uint32_t width_failed = 0;         // the most machines that such an attempt had
+    bool needs_all = false;            // machines, as its last try
   };
 
   struct Machine {
@@ -188,7 +199,9 @@ class Scheduler {
     std::map<std::string, WallDuration> cut_until;  // by the other machine
   };
 
-  using Place = std::tuple<bool, double, JobId>;  // in the queue
+  // One that needs all machines goes last, since it leaves each idle until the others are free too.
+  enum class Turn : uint8_t { kResumed, kPutBack, kNew, kLastTry };
+  using Place = std::tuple<Turn, double, JobId>;  // in the queue
 
   // scheduler.cpp: what has happened.
   Place place_of(JobId job) const;
@@ -196,6 +209,8 @@ class Scheduler {
   void measure(JobId job, Attempt& attempt);
   void resize_claim(JobId job);
   void lift_bars(JobId job);
+  bool try_again_alone(JobId job);
+  bool try_again_on_all(JobId job);
   void give_up(JobId job, const Outcome& outcome);
   bool may_get_more() const;  // machines, so that no run is given up yet
   bool expects_more() const;  // and so soon that runs are held back for them
@@ -210,7 +225,7 @@ class Scheduler {
   void move_if_slow(JobId job, Attempt& attempt, double waiting_s);
   void relieve_laggard(JobId job, Attempt& attempt);
   void take_seat(JobId job, Attempt& attempt, MachineId id);
-  bool try_again_alone(JobId job);
+  void keep_machine_for(JobId job);
   bool awaits_fit_machine();
   Room need_of(JobId job) const;
   uint64_t guess_for(JobId job, const Machine& machine) const;
@@ -232,6 +247,7 @@ class Scheduler {
   std::map<JobId, Attempt> running_;
   std::map<MachineId, Machine> machines_;
   std::map<std::string, Record> records_;
+  std::set<MachineId> kept_;  // for runs that have come earlier in this seating
   MemoryNeeds memory_needs_;
 
   WallDuration now_{};

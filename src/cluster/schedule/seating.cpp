@@ -29,6 +29,7 @@ constexpr double kGuessedShare = 0.55;
 }  // namespace
 
 void Scheduler::seat_all() {
+  kept_.clear();
   for (auto& [job, attempt] : running_) {
     find_workers(job, attempt);
     go_ahead(job, attempt);
@@ -39,10 +40,12 @@ void Scheduler::seat_all() {
     const double waiting_s = seconds_for_queue();
     for (auto& [job, attempt] : running_) move_if_slow(job, attempt, waiting_s);
   }
-  // Runs that have begun wait for all machines, since any may hold their state, and then have first pick.
-  const auto has_begun = [this](auto place) { return place != queue_.end() && !std::get<bool>(*place); };
-  if (has_begun(queue_.begin()) && expects_more()) return;
-  for (auto next = queue_.begin(); has_begun(next) && running_.size() < settings_.runs_max;)
+  // Runs that are resumed wait for all machines, since any may hold their state, and then have first pick.
+  const auto resumes = [this](auto place) {
+    return place != queue_.end() && std::get<Turn>(*place) == Turn::kResumed;
+  };
+  if (resumes(queue_.begin()) && expects_more()) return;
+  for (auto next = queue_.begin(); resumes(next) && running_.size() < settings_.runs_max;)
     next = try_to_start(std::get<JobId>(*next), true) ? queue_.erase(next) : std::next(next);
 
   const auto has_free_core = [this] {
@@ -59,12 +62,13 @@ void Scheduler::seat_all() {
     if (has_no_place && try_again_alone(job)) continue;
     if (has_no_place && !awaits_fit_machine()) {
       next = queue_.erase(next);
-      give_up(job, *jobs_[job].refusal);
+      try_again_on_all(job) ? void(queue_.insert(place_of(job))) : give_up(job, *jobs_[job].refusal);
     } else if (try_to_start(job, false)) {
       next = queue_.erase(next);
     } else if (!possible.empty() && width_of(job, possible) > 1) {
       break;  // or smaller runs would take each machine as it came free
     } else {
+      if (std::get<Turn>(*next) < Turn::kNew) keep_machine_for(job);
       ++next;
       ++passed;
     }
@@ -81,17 +85,21 @@ bool Scheduler::awaits_fit_machine() {
   return may_get_more();
 }
 
-// Before it is given up: it may have been killed only because it shared its machines.
-bool Scheduler::try_again_alone(JobId id) {
-  Job& job = jobs_[id];
-  const bool has_had_all = std::ranges::all_of(machines_, [&](const auto& entry) {
-    return job.memory_bytes_failed >= entry.second.offer.room.memory_bytes;
+// Or each room that came free would go to a run that needs less.
+void Scheduler::keep_machine_for(JobId job) {
+  std::vector<MachineId> busy = candidates(job);
+  const auto attempt = running_.find(job);
+  std::erase_if(busy, [&](MachineId id) {
+    return machines_.at(id).seats == 0 || kept_.contains(id) ||
+           (attempt != running_.end() && std::ranges::count(attempt->second.seats, id, &Seat::machine) > 0);
   });
-  if (job.memory_bytes_failed == 0 || has_had_all) return false;
-  job.memory_bytes = job.memory_bytes_failed = UINT64_MAX;
-  job.refused_by.clear();
-  lift_bars(id);
-  return true;
+  if (busy.empty()) return;
+  kept_.insert(std::ranges::max(busy, {}, [&, needed = need_of(job)](MachineId id) {
+    const Machine& machine = machines_.at(id);
+    Room left = machine.offer.room;
+    left -= machine.taken;
+    return std::pair(runs_that_fit(needed, machine.offer.room) > 0, left.memory_bytes);
+  }));
 }
 
 void Scheduler::find_workers(JobId job, Attempt& attempt) {
@@ -139,7 +147,7 @@ void Scheduler::go_ahead(JobId job, Attempt& attempt) {
 void Scheduler::fill_up(JobId job, Attempt& attempt) {
   while (std::ranges::count(attempt.seats, false, &Seat::is_retired) < attempt.width) {
     const std::vector<MachineId> found = with_room(job, attempt.width);
-    if (found.empty()) return;
+    if (found.empty()) return keep_machine_for(job);
     take_seat(job, attempt, found.front());
   }
 }
@@ -278,6 +286,7 @@ uint32_t Scheduler::width_of(JobId job, const std::vector<MachineId>& candidates
   uint64_t memory = 0;
   for (const MachineId id : candidates) memory = std::max(memory, machines_.at(id).offer.room.memory_bytes);
   const uint64_t hosts = jobs_[job].demand.hosts;
+  if (jobs_[job].needs_all) return std::min<uint64_t>(machines(false), hosts);
   return std::max(workers_for_each_run({at_most + 1, hosts}, at_most, memory),
                   workers_for_each_run({jobs_.size(), hosts}, machines(expects_more()), memory));
 }
@@ -291,7 +300,7 @@ std::vector<MachineId> Scheduler::with_room(JobId job, uint32_t width, size_t ma
     most_that_fit = std::max(most_that_fit, runs_that_fit(needed, machines_.at(id).offer.room));
   std::erase_if(found, [&](MachineId id) {
     const Machine& machine = machines_.at(id);
-    if (now_ < machine.others_until) return true;
+    if (now_ < machine.others_until || kept_.contains(id)) return true;
     if (width > 1 || most_that_fit == 0) return machine.seats > 0;
     Room left = machine.offer.room;
     left -= machine.taken;
