@@ -88,8 +88,15 @@ spec:
       containers:
         - name: standby
           image: my-experiment
-          command: [slowlight, standby, --join, "slowlight:7000", --listen, "0.0.0.0:7001",
-                    --advertise, slowlight-standby, -o, /results/out]
+          # Once it has taken over it is the coordinator, and resumes as the head would.
+          command:
+            - sh
+            - -c
+            - >-
+              grep -qs 'took over from the coordinator' /results/out/events.log &&
+              exec slowlight resume /results/out --listen 0.0.0.0:7001 --workers 16;
+              exec slowlight standby --join slowlight:7000 --listen 0.0.0.0:7001
+              --advertise slowlight-standby -o /results/out
           envFrom: [{secretRef: {name: slowlight}}]
           volumeMounts: [{name: results, mountPath: /results}]
       volumes: [{name: results, persistentVolumeClaim: {claimName: slowlight-standby}}]

@@ -21,6 +21,7 @@ has_workers "$@" || set -- "$@" --workers auto
 slowlight=$(command -v "${SLOWLIGHT:-slowlight}")
 address_of() { scontrol show node "$1" | grep -o 'NodeAddr=[^ ]*' | cut -d= -f2; }
 mkdir -p "$(dirname "$state")"
+flock -n "$state/turn" truncate -cs 0 "$state/head" 2>/dev/null || : # a job that was killed has left it
 
 # Each node serves whichever coordinator `head` names. It also holds that one's token.
 export -f address_of
@@ -49,7 +50,7 @@ export SLOWLIGHT_TOKEN
 
 "$slowlight" sweep "$experiment" -o "$output" --listen "[::]:$port" "$@" &
 sweep=$!
-trap 'kill $sweep; wait $sweep' TERM
+trap ': >"$state/head"; kill $sweep; wait $sweep' TERM
 status=0
 wait $sweep || status=$?
 : >"$state/head"

@@ -125,6 +125,23 @@ def test_a_job_that_waits_for_its_turn_then_runs_its_own_line(lab, submit):
     assert {(row["seed"], row["status"]) for row in rows} == {("1", "complete"), ("2", "complete")}
 
 
+def test_a_sweep_s_job_that_is_stopped_leaves_no_address_to_dial(lab, submit):
+    job = submit("--vary", "seed=1", "--set", "dilation=100000", script="slowlight-sweep.sbatch")
+    wait_until(lambda: Output(lab.path / "out/seed=1").virtual_ns > 0)
+    job.send_signal(signal.SIGTERM)
+    assert job.wait(PATIENCE_S) == 1 and not (lab.path / "out.state/head").read_text()
+
+
+def test_nor_is_that_of_one_that_was_killed_shown_to_the_next_one_s_workers(lab, submit):
+    (lab.path / "out.state").mkdir()
+    (lab.path / "out.state/head").write_text("127.0.0.1:1 an-old-token\n")
+    (lab.path / "srun").write_text(f"#!/bin/bash\ncat {lab.path}/out.state/head >{lab.path}/seen\nexit 1\n")
+    (lab.path / "scontrol").write_text(f"#!/bin/bash\nuntil [ -e {lab.path}/seen ]; do sleep 0.01; done\n"
+                                       "echo NodeAddr=127.0.0.1\n")
+    submit("--vary", "seed=1", script="slowlight-sweep.sbatch").wait(PATIENCE_S)
+    assert "an-old-token" not in (lab.path / "seen").read_text()
+
+
 @pytest.mark.parametrize("script", SCRIPTS)
 def test_the_line_may_say_how_many_workers(submit, script):
     job = submit(*SCRIPTS[script], "--set", "stop=200us", "--workers", "auto", script=script)

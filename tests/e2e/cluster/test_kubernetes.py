@@ -86,11 +86,19 @@ def output(lab, node):
     return output
 
 
-def test_the_standby_finishes_the_run_if_the_head_s_node_is_lost(lab, node, output, expected):
+@pytest.mark.parametrize("is_evicted_later", [False, True])
+def test_the_standby_finishes_the_run_if_the_head_s_node_is_lost(lab, node, output, expected,
+                                                                 is_evicted_later):
     for name in ("head", "worker0"):
-        node.containers[name].kill()
+        node.containers.pop(name).kill()
     node.add("replacement", "slowlight-workers")
-    assert_whole(Output(lab.path / "standby/out"), expected, node.containers["standby"])
+    copy = Output(lab.path / "standby/out")
+    if is_evicted_later:
+        wait_until(lambda: "took over" in events(copy))
+        os.kill(children_of(node.containers["standby"].pid)[0], signal.SIGTERM)
+        assert node.containers["standby"].wait(PATIENCE_S) == 1
+        wait_until(lambda: not node.restart_failed() and node.containers["standby"].poll() == 0)
+    assert_whole(copy, expected, node.containers["standby"])
     assert node.containers["replacement"].wait(PATIENCE_S) == 0
 
 
