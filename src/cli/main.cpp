@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "cli/command.hpp"
+#include "cluster/protocol/executor.hpp"
 
 namespace slowlight {
 namespace {
@@ -69,8 +70,9 @@ int main(int argc, char** argv) {
   try {
     return slowlight::once_printed(slowlight::dispatch(argc, argv));
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "slowlight: %s\n", error.what());
-    return dynamic_cast<const slowlight::InputError*>(&error) ? slowlight::kExitBadInput
-                                                              : slowlight::kExitFailed;
+    std::fprintf(stderr, "slowlight: %s\n", slowlight::describe(std::current_exception()).c_str());
+    const bool is_unfit =
+        dynamic_cast<const slowlight::InputError*>(&error) || slowlight::is_lack_of_threads(error);
+    return is_unfit ? slowlight::kExitBadInput : slowlight::kExitFailed;
   }
 }

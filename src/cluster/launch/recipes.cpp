@@ -96,10 +96,11 @@ std::vector<Recipe> ssh_recipes(const ClusterOptions& options, const std::vector
                     fmt::arg("family", kFamilyMark), fmt::arg("name", shell_word(machine.name)),
                     fmt::arg("options", fmt::format("{}", fmt::join(words, " "))));
     std::vector<std::string> argv = destination_words(machine.destination);
-    // What the user's configuration sets up for their own logins is left out, as scp leaves it out.
+    // What the user's configuration sets up for their own logins is left out, as scp leaves it out. A
+    // shared connection would outlive a login that is ended for standing still, and hold up the next.
     for (const char* option :
          {"ClearAllForwardings=yes", "ForwardAgent=no", "ForwardX11=no", "GSSAPIDelegateCredentials=no",
-          "Tunnel=no", "PermitLocalCommand=no", "RemoteCommand=none"})
+          "Tunnel=no", "PermitLocalCommand=no", "RemoteCommand=none", "ControlMaster=no"})
       argv.insert(argv.begin(), {"-o", option});
     argv.insert(argv.begin(), {"sh", "-c", fmt::format(R"(exec {} "$@")", options.ssh), "ssh", "-T", "-o",
                                "BatchMode=yes", "-o", "ConnectTimeout=20", "-o", "ServerAliveCountMax=120",

@@ -72,13 +72,23 @@ class CountingExecutor final : public Executor {
 inline constexpr const char* kCoordinatorOutOfMemory =
     "the coordinator is out of memory. Raise its limit, or run it on a larger machine.";
 
+// Libraries tell of a thread that they cannot start by a bare EAGAIN.
+inline bool is_lack_of_threads(const std::exception& error) {
+  const auto* system = dynamic_cast<const std::system_error*>(&error);
+  return system != nullptr && system->code().value() == EAGAIN;
+}
+
+inline constexpr const char* kOutOfThreads =
+    "cannot start a thread.\nThis machine is out of process ids or address space: raise ulimit -u, "
+    "kernel.pid_max, the cgroup's pids.max or ulimit -v.";
+
 inline std::string describe(const std::exception_ptr& error) {
   try {
     std::rethrow_exception(error);
   } catch (const std::bad_alloc&) {
     return kOutOfMemory;
   } catch (const std::exception& exception) {
-    return exception.what();
+    return is_lack_of_threads(exception) ? kOutOfThreads : exception.what();
   }
 }
 

@@ -25,8 +25,8 @@ message::Trouble classify(const std::exception_ptr& error) {
     return {Kind::kUnfit, unfit.what()};
   } catch (const std::bad_alloc&) {
     return {Kind::kMachine, "out of memory. Give the run more machines, or raise the memory limit."};
-  } catch (const std::exception& other) {
-    return {Kind::kMachine, other.what()};
+  } catch (const std::exception&) {
+    return {Kind::kMachine, describe(error)};
   }
 }
 

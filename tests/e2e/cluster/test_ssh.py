@@ -55,9 +55,10 @@ def ssh(lab):
 def test_what_is_configured_for_a_persons_own_logins_is_left_out(lab, ssh, expected):
     with (lab.path / "ssh/client").open("a") as client:
         client.write(f"LocalForward {free_port()} 127.0.0.1:9\nExitOnForwardFailure yes\nRemoteCommand tmux\n"
-                     f"PermitLocalCommand yes\nLocalCommand touch {lab.path}/greeted\n")
+                     f"PermitLocalCommand yes\nLocalCommand touch {lab.path}/greeted\n"
+                     f"ControlMaster auto\nControlPath {lab.path}/shared\nControlPersist 100\n")
     assert_whole(lab.start(loaded(), *ssh, "--workers", 3), expected)
-    assert not (lab.path / "greeted").exists()
+    assert not (lab.path / "greeted").exists() and not (lab.path / "shared").exists()
 
 
 def test_no_worker_gets_the_users_agent(lab, ssh, monkeypatch):

@@ -1,13 +1,16 @@
 """Workers whose limits leave room for their shares, and for little more."""
 import re
 import resource
+import subprocess
 from pathlib import Path
 
 import pytest
+import yaml
 
 from cluster.test_shifts import start_endless_epoch
 from harness import PATIENCE_S, experiment, fat_tree, program, wait_until
 from machines import Machines, await_progress, events, family, kill, shifting, while_alive
+from projects import as_user, needs_root
 
 TICKS = experiment(program("all", "sh", "-c", "while :; do echo; sleep 0.1; done"), stop="3s",
                    topology=fat_tree(2, 3, 8, latency="1ms"), host={"per_process": 1})
@@ -38,6 +41,17 @@ def test_no_shift_exceeds_a_limit_and_a_needed_worker_is_taken_however_often_it_
         machines.add(name, **limit)
         while_alive(output, lambda: events(output).count("on 3 workers") > whole)
     assert output.process.wait(PATIENCE_S) == 0 and output.digest == expected
+
+
+@needs_root
+@pytest.mark.parametrize("limit", [3, 14, 22])  # the coordinator's own threads, a worker's, and its work's
+def test_a_lack_of_threads_is_named(shared, limit):
+    (shared / "in").mkdir()
+    (shared / "in/e.yaml").write_text(yaml.safe_dump(experiment(program(0, "true"))))
+    done = subprocess.run([shared / "slowlight", "run", "in/e.yaml", "-o", "out", "--threads", "1"], cwd=shared,
+                          **as_user(61100 + limit), capture_output=True, text=True, timeout=PATIENCE_S,
+                          preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NPROC, (limit, limit)))
+    assert done.returncode == 2 and "ulimit -u" in done.stderr
 
 
 def test_causal_sync_cuts_a_pod_that_no_worker_can_hold(lab):

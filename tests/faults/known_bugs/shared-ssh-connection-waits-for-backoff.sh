@@ -1,5 +1,5 @@
 #!/bin/bash
-# A machine is cut off for 3 s while it is sent the program, and the ssh config shares connections. Routes with a long
+# A machine is cut off for 3 s while it is sent the program, over a shared ssh connection. Routes with a long
 # retransmission timeout stand in for the back-off of a long cut. CONTROL=1 shares no connection. Needs root.
 S=$(realpath "$1") || exit 2
 [ -n "$INSIDE" ] || INSIDE=1 exec unshare -nm bash "$0" "$S"
@@ -22,6 +22,7 @@ ip neigh replace 10.7.0.1 dev lan nud permanent lladdr 02:00:00:00:00:01 &&
 tc qdisc add dev port root tbf rate 20mbit burst 64k limit 16m || exit 2  # so that the cut finds the upload under way
 ip netns exec node "$(command -v sshd)" -D -f "$work/server" -E "$work/sshd.log" &
 within 60 'ip netns exec node ss -Hltn | grep -q :22' || exit 2
+ssh -F client 10.7.0.1 true >/dev/null 2>&1 </dev/null || exit 2  # which leaves that connection open
 cat >e.yaml <<'Y'
 programs: [{run: [echo]}]
 topology: {fat_tree: {racks_per_pod: 1, hosts_per_rack: 2}}
