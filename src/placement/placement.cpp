@@ -289,6 +289,25 @@ std::optional<Placement> place_if(const Layout& layout, std::span<const double> 
   return best_of(candidates, capacities, loads);
 }
 
+Placement place_apart(const Layout& layout, std::span<const double> capacities,
+                      std::span<const double> weights, std::span<const double> hosts_max, SyncMode sync) {
+  Owners owners = place(layout, capacities, weights, sync).owners;
+  std::vector<ElementId> hosts(layout.topology().hosts());
+  std::iota(hosts.begin(), hosts.end(), 0);
+  std::ranges::stable_sort(hosts, std::greater(), [&](ElementId id) { return weights[id]; });
+  std::vector<PartitionId> all(capacities.size());
+  std::iota(all.begin(), all.end(), 0);
+  std::vector<double> taken(all.size()), counts(all.size());
+  for (const ElementId host : hosts) {
+    const PartitionId owner = owners[host] = std::ranges::min(all, {}, [&](PartitionId id) {
+      return std::pair(counts[id] >= hosts_max[id], (taken[id] + weights[host]) / capacities[id]);
+    });
+    taken[owner] += weights[host];
+    ++counts[owner];
+  }
+  return judge(layout, all.size(), std::move(owners), sync);
+}
+
 std::optional<Placement> regroup(const Layout& layout, const Placement& placement,
                                  std::span<const double> capacities, std::span<const double> loads) {
   // The new team is numbered first, and then those of the old that nobody takes over from.

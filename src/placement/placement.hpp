@@ -67,6 +67,11 @@ std::optional<Placement> place_if(const Layout& layout, std::span<const double> 
                                   std::span<const double> loads, SyncMode sync, Aim aim,
                                   const std::function<bool(const Placement&)>& suit);
 
+// Deals the hosts one by one, the heaviest first, each to where its weight counts least. So neighbours come
+// apart, whatever that costs. None gets more than its `hosts_max`, which leave room for all.
+Placement place_apart(const Layout& layout, std::span<const double> capacities,
+                      std::span<const double> weights, std::span<const double> hosts_max, SyncMode sync);
+
 // Gives all to those with a capacity, with the same window and cut, if that can be done. A newcomer takes
 // over all of one that leaves. What an element will cost on another machine is a guess, so it moves as few
 // others as it can.

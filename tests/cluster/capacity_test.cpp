@@ -23,7 +23,7 @@ enum class Scarce : uint8_t { kDescriptors, kMemory, kProcessIds, kSomethingUnse
 
 class TightCluster final : ScriptedWorkers {
  public:
-  TightCluster(uint64_t seed, Scarce scarce)
+  TightCluster(uint64_t seed, Scarce scarce, double large_hosts_margin = 0)
       : random_(seed),
         scarce_(scarce),
         experiment_(parse_experiment(
@@ -39,6 +39,7 @@ class TightCluster final : ScriptedWorkers {
       rooms_.push_back((kHosts * size + all - 1) / all + 2);
       threads_.push_back(1 + random_.below(2));
     }
+    if (large_hosts_margin > 0) enlarge_some(large_hosts_margin);
     partitioner_ = &divider_;
     Coordinator::Settings settings{.workers = count(), .picks_team = true};
     if (random_.below(2) == 0) settings.likely_left = std::bind_front(&Divider::likely_left, &divider_);
@@ -69,8 +70,25 @@ class TightCluster final : ScriptedWorkers {
     return testing::AssertionFailure() << log_ << coordinator_->outcome().reason;
   }
 
+  testing::AssertionResult gets_further_than_its_growth() {
+    for (int second = 0; second < 3000 && goes_on(); ++second) {
+      pass(1s);
+      if (coordinator_->history().epochs.size() > grows_at_ + 10) return testing::AssertionSuccess();
+    }
+    return testing::AssertionFailure() << log_ << coordinator_->outcome().reason;
+  }
+
   // As under a container's OOM killer: the worker dies with its guests, and is back after so many ticks.
   void kill_whole_workers() { restart_ticks_ = 3 << random_.below(6); }
+
+  // Some neighbours grow far beyond the others. As many machines have room for one of them.
+  void enlarge_some(double margin) {
+    const uint32_t large = 1 + random_.below(count()), first = random_.below(kHosts - large);
+    const uint32_t size = 2 * kHosts;
+    std::fill_n(sizes_.begin() + first, large, size);
+    for (uint32_t machine = count() - large; machine < count(); ++machine) rooms_[machine] += size;
+    for (uint32_t& room : rooms_) room = static_cast<uint32_t>(room * margin);
+  }
 
   // Both are members of the team. The second is lost early in the replay, or in its last epoch.
   void lose_two_in_one_recovery(bool is_late) {
@@ -94,6 +112,11 @@ class TightCluster final : ScriptedWorkers {
   bool await(const std::function<bool()>& has_happened) {
     for (int tick = 0; tick < 300 && !has_happened(); ++tick) pass(100ms);
     return has_happened();
+  }
+
+  uint64_t size_of(const std::vector<HostId>& hosts) const {
+    return std::accumulate(hosts.begin(), hosts.end(), 0U,
+                           [&](uint32_t sum, HostId id) { return sum + sizes_[id]; });
   }
 
   void lose_member() {
@@ -125,7 +148,7 @@ class TightCluster final : ScriptedWorkers {
       return Trouble{order ? Trouble::Kind::kMachine : Trouble::Kind::kUnfit, "too many hosts"};
     const bool has_grown =
         scarce_ != Scarce::kDescriptors && scarce_ != Scarce::kNothing && order && order->epoch >= grows_at_;
-    if (!has_grown || hosts.size() <= rooms_[machine]) return std::nullopt;
+    if (!has_grown || size_of(hosts) <= rooms_[machine]) return std::nullopt;
     if (restart_ticks_ > 0) {
       lose(machine);
       restarts_.emplace(ticks_ + restart_ticks_, machine);
@@ -148,7 +171,7 @@ class TightCluster final : ScriptedWorkers {
     for (PartitionId id = 0; id < machines.size(); ++id) critical_s = std::max(critical_s, compute_s(id));
     const double wall_s = critical_s + (machines.size() > 1 ? exchange_s_ : 0);
     const uint64_t hosts = placement().hosts_of(partition, kHosts).size();
-    const uint64_t grown = order.epoch >= grows_at_ ? hosts : 0;
+    const uint64_t grown = order.epoch >= grows_at_ ? size_of(placement().hosts_of(partition, kHosts)) : 0;
     return {.wall_s = wall_s,
             .compute_s = compute_s(partition),
             .critical_s = critical_s,
@@ -171,7 +194,8 @@ class TightCluster final : ScriptedWorkers {
   const Experiment experiment_;
   const Topology topology_{experiment_.topology};
   Divider divider_{experiment_, /*picks_team=*/true};
-  std::vector<uint32_t> rooms_;  // in grown hosts
+  std::vector<uint32_t> rooms_;                                     // in grown hosts
+  std::vector<uint32_t> sizes_ = std::vector<uint32_t>(kHosts, 1);  // likewise, by host
   std::vector<uint32_t> threads_;
   uint32_t ticks_ = 0, restart_ticks_ = 0;
   std::multimap<uint32_t, uint32_t> restarts_;  // machines, by tick
@@ -208,6 +232,20 @@ TEST(Capacity, so_does_one_whose_workers_die_with_their_guests) {
     EXPECT_TRUE(cluster.gets_further()) << seed;
   }
 }
+
+void expect_large_hosts_placed(double margin) {
+  const auto [first, count] = seeds(60);
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    TightCluster cluster(seed, Scarce::kMemory, margin);
+    if (seed % 4 < 2) cluster.kill_whole_workers();
+    EXPECT_TRUE(cluster.gets_further_than_its_growth()) << seed;
+  }
+}
+
+TEST(Capacity, so_does_one_with_a_few_very_large_hosts) { expect_large_hosts_placed(1.5); }
+
+// tests/faults/known_bugs/cluster/unequal-guests-abort-on-full-machines
+TEST(Capacity, DISABLED_and_with_no_room_to_spare) { expect_large_hosts_placed(1); }
 
 TEST(Capacity, a_second_loss_in_a_replay_is_not_taken_for_a_lack_of_memory) {
   const auto [first, count] = seeds(20);

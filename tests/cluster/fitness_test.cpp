@@ -96,6 +96,18 @@ TEST_F(Fitness, a_spare_that_could_not_copy_or_whose_disk_hangs_is_passed_over) 
   EXPECT_THAT(at_work(), ElementsAre(1, 4));
 }
 
+TEST_F(Fitness, a_recovery_stays_on_the_side_of_a_cut_that_has_the_checkpoint) {
+  uncopied_ = {2, 3, 4, 5};
+  start({.policy = {.checkpoint_interval = 1s}, .workers = 2}, 6);
+  pass(3s);
+  for (const uint32_t machine : uncopied_) troubles_[machine] = {Trouble::Kind::kUnreachable, "cut", "1"};
+  lose(0);
+  pass(8s);
+  EXPECT_THAT(at_work(), ElementsAre(1)) << log_;
+  EXPECT_THAT(log_, testing::HasSubstr("only the last team has the checkpoint"));
+  EXPECT_THAT(log_, testing::Not(testing::HasSubstr("time zero")));
+}
+
 TEST_F(Fitness, a_worker_that_returns_takes_its_share_though_the_run_does_not_rebalance) {
   start({.policy = {.rebalance = false}, .workers = 2}, 2);
   lose(1);

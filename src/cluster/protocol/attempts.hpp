@@ -64,6 +64,8 @@ class Attempts {
     return worst_ >= kSetbacksMax || failures_ - lessons_ >= kSetbacksMax + 2 * partitions_;
   }
 
+  bool has_one_try_left() const { return worst_ + kWeightInNewWork >= kSetbacksMax; }
+
   // Whether a replay may be given up for a shorter one. It is counted if so.
   bool take_short_cut() { return short_cuts_++ < kShortCutsMax; }
 

@@ -160,10 +160,13 @@ class Coordinator final : public Borrower, private Committer::Listener {
   bool can_vacate(PartitionId partition) const;
   void vacate(WorkerId worker, const std::string& what);
   void pass_over_slow_newcomers();
+  bool stay_with_checkpoint(WorkerId worker, const std::string& peer);
+  bool pass_over(const std::set<WorkerId>& passed, std::string_view fault, const std::string& complaint);
 
   // coordinator_failures.cpp: what has gone wrong, and whether to try again.
   void on_resumed();
   void on_trouble(WorkerId worker, const message::Trouble& trouble);
+  bool part_hosts_at_last(WorkerId worker, bool is_lost);
   bool blame_share_of_lost(WorkerId worker, PartitionId partition);
   bool undo_move(WorkerId worker, const message::Trouble& trouble);
   void leave_out(WorkerId worker, const std::string& complaint);

@@ -94,28 +94,51 @@ void Coordinator::pass_over_slow_newcomers() {
     const RunWorkers::Member& member = workers_.members().at(worker);
     if (member.has_played || waited_s < patience_s * std::pow(4, member.exclusion.count)) return;
   }
-  if (slow.empty()) return;
+  if (!slow.empty())
+    pass_over(slow, "is slow",
+              fmt::format("it has not fetched its part of the checkpoint in {:.0f} s", waited_s));
+}
+
+// Those that sat out needed no links, so all may have been cut off from the team since before its checkpoint.
+// They may well be the larger side, but would have to replay.
+bool Coordinator::stay_with_checkpoint(WorkerId worker, const std::string& peer) {
+  if (phase_ != Phase::kStarting || !assignment_.checkpoint() || !settings_.borrows ||
+      !settings_.policy.recover)
+    return false;
+  std::set<WorkerId> team, others;
+  for (const WorkerId id : workers_.usable())
+    (workers_.members().at(id).has_played ? team : others).insert(id);
+  const auto is_either_end = [&](WorkerId id) {
+    return id == worker || workers_.machine(id).address == peer;
+  };
+  return std::ranges::any_of(team, is_either_end) && std::ranges::any_of(others, is_either_end) &&
+         checkpoints_.newest_held(workers_, checkpoint_copier_.holders(), team) < assignment_.checkpoint() &&
+         pass_over(others, "may be cut off", "only the last team has the checkpoint");
+}
+
+// Unless the others cannot do without them.
+bool Coordinator::pass_over(const std::set<WorkerId>& passed, std::string_view fault,
+                            const std::string& complaint) {
   std::vector<MachineInfo> others;
   bool has_proven = false;
   for (const WorkerId worker : workers_.ranked()) {
-    if (slow.contains(worker) || others.size() == moves_.workers_wanted()) continue;
+    if (passed.contains(worker) || others.size() == moves_.workers_wanted()) continue;
     others.push_back(workers_.machine(worker));
     has_proven |= workers_.members().at(worker).is_proven;
   }
   if (!has_proven || !services_.partitioner.can_hold(others, 1) ||
-      checkpoints_.newest_held(workers_, checkpoint_copier_.holders(), slow) < assignment_.checkpoint())
-    return;
-  for (const WorkerId worker : slow) {
-    const std::string complaint =
-        fmt::format("it has not fetched its part of the checkpoint in {:.0f} s", waited_s);
+      checkpoints_.newest_held(workers_, checkpoint_copier_.holders(), passed) < assignment_.checkpoint())
+    return false;
+  for (const WorkerId worker : passed) {
     services_.log.notify(
-        fmt::format("{} is slow, so the others go on without it: {}", workers_.name(worker), complaint));
+        fmt::format("{} {}, so the others go on without it: {}", workers_.name(worker), fault, complaint));
     leave_out(worker, complaint);
     workers_.members().at(worker).exclusion.is_for_cut = true;
   }
   recoveries_.on_short_cut();
   call_roll();
   gathering_.expect_no_return();
+  return true;
 }
 
 }  // namespace slowlight

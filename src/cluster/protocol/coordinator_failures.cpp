@@ -125,6 +125,14 @@ bool Coordinator::is_quicker_without(const std::set<WorkerId>& silent, WallDurat
   return left_s > 0;
 }
 
+// If this failure could end the run, or take its last worker.
+bool Coordinator::part_hosts_at_last(WorkerId worker, bool is_lost) {
+  const bool is_last =
+      workers_.usable().size() == 1 && workers_.members().at(worker).strikes + 1 >= RunWorkers::kStrikesMax;
+  return has_run_ && (moves_.is_parting() || attempts_.has_one_try_left() || is_last) &&
+         moves_.part_hosts(worker, is_lost);
+}
+
 // A worker that the kernel kills looks like any other that is lost. But its memory was nearly full, or new
 // work fails again at the same place. Returns whether its share is to blame, and so the run waits for it:
 // fewer workers would only be killed in turn, and never all be there at once.
@@ -138,6 +146,11 @@ bool Coordinator::blame_share_of_lost(WorkerId worker, PartitionId partition) {
   const bool recurs =
       attempts_.has_any_failed() && (is_untried || is_tight || (come_back && phase_ != Phase::kStarting));
   if (!recurs && !is_tight) return false;
+  if ((is_tight || come_back || moves_.is_spread()) && part_hosts_at_last(worker, /*is_lost=*/true)) {
+    workers_.recall_dropouts();
+    gathering_.await_all_for(4 * settings_.policy.failure_timeout);
+    return true;
+  }
   const bool is_widened = moves_.widen(worker, assignment_.team(), RunWorkers::Recall::kNobody);
   const bool was_short_handed = workers_.assigned().size() < moves_.workers_wanted();
   if (!recurs || !settings_.borrows ||
@@ -183,6 +196,7 @@ void Coordinator::on_trouble(WorkerId worker, const message::Trouble& trouble) {
   const bool is_cut = trouble.kind == Kind::kUnreachable;
   const bool is_machines = trouble.kind == Kind::kMachine || trouble.kind == Kind::kUnfit;
   if ((is_cut || is_machines) && undo_move(worker, trouble)) return;
+  if (is_cut && stay_with_checkpoint(worker, trouble.peer)) return;
   // A share may be too large while workers are away.
   const bool is_lesson =
       is_cut ? prober_.on_unreachable(worker, trouble.peer)
@@ -190,7 +204,8 @@ void Coordinator::on_trouble(WorkerId worker, const message::Trouble& trouble) {
   if (is_cut) checkpoint_copier_.note_unreachable(trouble.peer);
   RunWorkers::Member& member = workers_.members().at(worker);
   if (is_machines && phase_ != Phase::kGathering && settings_.policy.recover &&
-      moves_.widen(worker, assignment_.team(), RunWorkers::Recall::kAll)) {
+      (part_hosts_at_last(worker, /*is_lost=*/false) ||
+       moves_.widen(worker, assignment_.team(), RunWorkers::Recall::kAll))) {
     suspect(what, true, 0s, member.partition);
     attempts_.on_lesson();
     return recover();

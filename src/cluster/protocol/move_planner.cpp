@@ -70,6 +70,11 @@ bool MovePlanner::widen(WorkerId failed, const placement::Team& team, RunWorkers
   return widener_.widen({failed, team, shift_.has_value()}, workers_max(), recall);
 }
 
+bool MovePlanner::part_hosts(WorkerId failed, bool is_lost) {
+  want_all();
+  return widener_.part_hosts(failed, workers_max(), is_lost);
+}
+
 void MovePlanner::make_room() {
   if (widener_.make_room(workers_wanted(), workers_max())) want_all();
 }

@@ -41,6 +41,8 @@ class MovePlanner {
 
   // That worker has failed at its work. Returns whether it gets less next time, and so is not to be blamed.
   bool widen(WorkerId failed, const placement::Team& team, RunWorkers::Recall recall);
+  bool part_hosts(WorkerId failed, bool is_lost);  // likewise
+  bool is_parting() const { return widener_.is_parting(); }
   bool is_spread() const { return widener_.is_spread(); }
   void allow_tries_again() { widener_.allow_tries_again(); }
   void forget_tries() { widener_.forget_tries(); }

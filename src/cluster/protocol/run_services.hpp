@@ -31,7 +31,7 @@ struct Division {
   Duration skew_bound{};
 };
 
-enum class Spreading : uint8_t { kEvenly, kByMemory, kByProcessIds };
+enum class Spreading : uint8_t { kEvenly, kByMemory, kByProcessIds, kApart };
 
 // Which machine gets which elements. On the coordinator's thread.
 class Partitioner {
@@ -62,6 +62,8 @@ class Partitioner {
                         std::span<const MachineInfo> /*machines*/, PartitionId /*place*/) {
     return false;
   }
+  // Its hosts weigh more from now on, when they are dealt apart. Returns whether they can be.
+  virtual bool suspect_hosts_of(PartitionId /*partition*/) { return false; }
   // For the divisions from now on, whatever it costs.
   virtual void spread(Spreading /*way*/) {}
   // Returns whether the next division will gain what no shift can.

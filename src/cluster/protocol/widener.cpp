@@ -6,6 +6,8 @@
 namespace slowlight {
 namespace {
 
+constexpr uint32_t kPartingsMax = 20;
+
 std::vector<WorkerId> at_most(uint32_t count, std::vector<WorkerId> ids) {
   ids.resize(std::min<size_t>(ids.size(), count));
   return ids;
@@ -40,12 +42,29 @@ bool Widener::widen(const Failure& failure, uint32_t most, RunWorkers::Recall re
     tries = {.count = tries.count + 1, .is_spent = true};
     log_.notify(fmt::format("the share of {} may have been too large, so all {} workers share the hosts {}",
                             workers_.name(failed), live.size(), words));
-    workers_.recall(live);
-    partitioner_.spread(way);
-    if (!is_spread()) left_s_ = std::exchange(stay_s_, 4 * stay_s_);
+    spread(live, way);
     return true;
   }
   return false;
+}
+
+bool Widener::part_hosts(WorkerId failed, uint32_t most, bool is_lost) {
+  const auto partition = workers_.members().at(failed).partition;
+  const std::vector<WorkerId> live = at_most(most, workers_.live(RunWorkers::Recall::kAll));
+  if ((is_lost ? most : live.size()) < 2 || !partition || partings_ == kPartingsMax ||
+      !partitioner_.suspect_hosts_of(*partition))
+    return false;
+  ++partings_;
+  log_.notify(fmt::format("some hosts of {} may be far larger than others, so they are parted",
+                          workers_.name(failed)));
+  spread(live, Spreading::kApart);
+  return true;
+}
+
+void Widener::spread(std::span<const WorkerId> live, Spreading way) {
+  workers_.recall(live);
+  partitioner_.spread(way);
+  if (!is_spread()) left_s_ = std::exchange(stay_s_, 4 * stay_s_);
 }
 
 bool Widener::make_room(uint32_t wanted, uint32_t most) {

@@ -4,6 +4,9 @@
 // its work, the run first tries whatever gives it less: all live workers evenly, or by their memory, or by
 // their process ids. Each is tried once, and only then is the worker blamed. The hosts stay spread for a
 // while, and four times as long each further time, since what they use between two epochs' ends is not seen.
+//
+// Those ways take all hosts for alike. So before the run gives up, it deals them out one by one, and each
+// further failure tells it more of which are the large ones.
 #pragma once
 
 #include <map>
@@ -28,11 +31,19 @@ class Widener {
   // Returns whether there is something left to try, on at `most` so many workers.
   bool widen(const Failure& failure, uint32_t most, RunWorkers::Recall recall);
 
+  // As a last resort. Returns whether there is something left to try. Others may be away with one that
+  // `is_lost`.
+  bool part_hosts(WorkerId failed, uint32_t most, bool is_lost);
+  bool is_parting() const { return partings_ > 0; }
+
   // Before a division among `wanted`. Returns whether those are known to be too few, and there are more.
   bool make_room(uint32_t wanted, uint32_t most);
 
   // The run has got past what was tried.
-  void forget_tries() { tries_.clear(); }
+  void forget_tries() {
+    tries_.clear();
+    partings_ = 0;
+  }
 
   // The run has other workers, or the same again. So each way may help after all, the least tried first.
   void allow_tries_again() {
@@ -51,6 +62,7 @@ class Widener {
     bool is_spent = false;
   };
 
+  void spread(std::span<const WorkerId> live, Spreading way);
   std::vector<MachineInfo> machines_of(std::span<const WorkerId> ids) const;
 
   double stay_s_;
@@ -58,6 +70,7 @@ class Widener {
   Partitioner& partitioner_;
   RunLog& log_;
   double left_s_ = 0;
+  uint32_t partings_ = 0;
   std::map<std::pair<size_t, Spreading>, Tries> tries_;  // among so many
 };
 

@@ -12,6 +12,7 @@ namespace {
 using placement::Placement;
 
 constexpr double kIdleHostWeight = 0.01;
+constexpr double kSuspicion = 4;
 
 // Shares of `total` in proportion to `capacities`, but none above its `most`.
 std::vector<double> capped(std::span<const double> capacities, std::span<const double> most, double total) {
@@ -35,8 +36,8 @@ std::vector<double> room_of(Bearing::Machines machines, Spreading way) {
   std::map<std::string_view, size_t> workers;
   for (const MachineInfo& machine : machines) ++workers[machine.boot_id];
   for (const MachineInfo& machine : machines) {
-    const uint64_t has = way == Spreading::kByMemory ? machine.memory_bytes
-                                                     : machine.limits[supervisor::Resource::kProcessIds];
+    const uint64_t has = way == Spreading::kByProcessIds ? machine.limits[supervisor::Resource::kProcessIds]
+                                                         : machine.memory_bytes;
     room.push_back(std::clamp<double>(has, 1, 1e15) / workers[machine.boot_id]);
   }
   return are_alike(std::ranges::min(room), std::ranges::max(room)) ? even : room;
@@ -54,6 +55,7 @@ Bearing::Bearing(const Experiment& experiment, const Layout& layout)
   for (const ProgramSettings& program : experiment.programs) {
     for (const HostId host : program.hosts) weights_[host] = 1;
   }
+  suspected_ = weights_;
 }
 
 std::vector<std::vector<HostId>> Bearing::shares_of(const Placement& placement) const {
@@ -170,7 +172,17 @@ std::optional<Placement> Bearing::fastest(Machines machines, std::span<const dou
 }
 
 std::optional<Placement> Bearing::spread(Machines machines, Spreading way) {
-  return fitted(machines, room_of(machines, way), weights_, placement::Aim::kEvenness);
+  if (way != Spreading::kApart || machines.size() == 1)
+    return fitted(machines, room_of(machines, way), weights_, placement::Aim::kEvenness);
+  return placement::place_apart(layout_, room_of(machines, way), suspected_, hosts_max(machines, 0),
+                                experiment_.sync);
+}
+
+// A host that is in every failed share soon outweighs all others, and so has the largest machine to itself.
+bool Bearing::suspect(const Placement& placement, PartitionId id) {
+  const std::vector<HostId> hosts = placement.hosts_of(id, hosts_.size());
+  for (const HostId host : hosts) suspected_[host] *= kSuspicion;
+  return !hosts.empty();
 }
 
 double Bearing::weight_of(const Placement& placement, PartitionId id) const {

@@ -37,6 +37,8 @@ class Bearing {
   std::optional<placement::Placement> spread(Machines machines, Spreading way);
   // What spreading divides: the hosts that run programs.
   double weight_of(const placement::Placement& placement, PartitionId id) const;
+  // For Spreading::kApart. Returns whether that partition has any host.
+  bool suspect(const placement::Placement& placement, PartitionId id);
 
  private:
   struct Use {
@@ -54,8 +56,9 @@ class Bearing {
 
   const Experiment& experiment_;
   const Layout& layout_;
-  std::vector<HostId> hosts_;    // all
-  std::vector<double> weights_;  // by element
+  std::vector<HostId> hosts_;      // all
+  std::vector<double> weights_;    // by element
+  std::vector<double> suspected_;  // the same, raised at each suspicion
   IdTable<HostId, Use> uses_;
   std::map<std::pair<size_t, uint32_t>, supervisor::MachineNeeds> needs_;  // of so many hosts and threads
 };

@@ -37,6 +37,7 @@ class Divider final : public Partitioner {
     const auto next = bearing_.spread(machines, way);
     return next && bearing_.weight_of(*next, place) < bearing_.weight_of(placement_, partition);
   }
+  bool suspect_hosts_of(PartitionId partition) override { return bearing_.suspect(placement_, partition); }
   void spread(Spreading way) override { spread_ = way; }
   bool end_spread() override;
 
