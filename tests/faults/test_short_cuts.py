@@ -69,9 +69,9 @@ def test_a_cut_is_ridden_out_after_one_that_made_a_handshake_slow(stage):
     assert stage.exit_status() == 0, stage.log()
 
 
-@pytest.mark.parametrize("name, hook, wrapper", [(0, "input", ()), ("head", "input", ()), (0, "input", PLAIN),
-                                                 ("head", "output", PLAIN)],
-                         ids=["0", "head", "plain", "own firewall"])
+@pytest.mark.parametrize("name, hook, wrapper", [
+    (0, "input", ()), ("head", "input", ()), (0, "input", PLAIN), ("head", "output", PLAIN)
+], ids=["0", "head", "plain", "own firewall"])
 def test_losing_only_long_packets_is_ridden_out(stage, name, hook, wrapper):
     """Those to or from this machine, for 7 s from the first, while heartbeats are still acknowledged. Left alone,
     the kernel tries again after 6 and 13 s. It ends the cut itself."""

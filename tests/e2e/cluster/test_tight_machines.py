@@ -48,8 +48,9 @@ def test_no_shift_exceeds_a_limit_and_a_needed_worker_is_taken_however_often_it_
 def test_a_lack_of_threads_is_named(shared, limit):
     (shared / "in").mkdir()
     (shared / "in/e.yaml").write_text(yaml.safe_dump(experiment(program(0, "true"))))
-    done = subprocess.run([shared / "slowlight", "run", "in/e.yaml", "-o", "out", "--threads", "1"], cwd=shared,
-                          **as_user(61100 + limit), capture_output=True, text=True, timeout=PATIENCE_S,
+    done = subprocess.run([shared / "slowlight", "run", "in/e.yaml", "-o", "out", "--threads", "1"],
+                          cwd=shared, **as_user(61100 + limit), capture_output=True, text=True,
+                          timeout=PATIENCE_S,
                           preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NPROC, (limit, limit)))
     assert done.returncode == 2 and "ulimit -u" in done.stderr
 
