@@ -83,6 +83,7 @@ void copy_thread(Thread& thread, const clone_args& request) {
   if ((request.flags & (CLONE_VM | CLONE_VFORK)) != CLONE_VM) thread.signal_stack = parent.signal_stack;
   thread.affinity = parent.affinity;
   thread.core = parent.core;
+  thread.has_moved = thread.attention = parent.has_moved;  // then its memory names another core
   thread.nice = parent.nice;
   thread.memory_policy = parent.memory_policy;
   thread.signal_mask = parent.signal_mask;

@@ -58,7 +58,7 @@ long sys_getcpu(GuestPtr<uint32_t> cpu, GuestPtr<uint32_t> node) {
   return (!cpu || write_guest(cpu, this_thread().core)) && (!node || write_guest(node, 0U)) ? 0 : -EFAULT;
 }
 
-// No turn ends within a restartable sequence, so none ever has to be aborted.
+// See sched/restartable.hpp.
 long sys_rseq(GuestPtr<struct rseq> area, uint32_t bytes, int flags) {
   if (bytes < sizeof(struct rseq) || area.address() % alignof(struct rseq) != 0) return -EINVAL;
   if (flags & ~RSEQ_FLAG_UNREGISTER) return -EINVAL;

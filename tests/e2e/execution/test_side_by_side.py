@@ -2,7 +2,7 @@
 import pytest
 
 from differing_hosts import pair
-from harness import program
+from harness import experiment, program
 
 from .test_any_placement import COUNTED, FOUR_THREADS, check_placements
 from .test_drawn_threads import BY_STEPS, SHARED
@@ -100,6 +100,22 @@ def test_restartable_sequences_lose_no_count_to_signals_or_to_threads_that_come(
     output = check_placements(lab, settings)
     total, aborts = (int(word) for word in output.text(0).split()[-2:])
     assert total == 800 and aborts > 0 and lab.run(settings, env=BY_STEPS).digest == output.digest
+
+
+def test_a_child_knows_its_core_though_its_parent_moved_as_it_forked(lab):
+    build(lab, """srand(getpid());
+        for (int i = 0; i < 40; ++i) {
+          if (fork()) continue;
+          const volatile struct rseq* area = (void*)((char*)__builtin_thread_pointer() + __rseq_offset);
+          const int before = area->cpu_id;
+          syscall(SYS_getcpu, &wide, 0);
+          if (wide != before && wide != area->cpu_id) write(1, "stale", 5);
+          for (volatile int k = (rand() + i * 977) % 3000; k > 0; --k);
+          _exit(0);
+        }
+        while (wait(0) > 0);""", functions=SHARED + "\n#include <sys/rseq.h>\n#include <sys/syscall.h>\n")
+    output = lab.run(experiment(program("all", "./poll"), host={**COUNTED, "cores": 3}))
+    assert not output.host_files()
 
 
 @pytest.mark.parametrize("rest", ["_mm_pause()", "sched_yield()"])
