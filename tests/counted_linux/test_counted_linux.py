@@ -186,20 +186,19 @@ def test_a_host_that_crashes_at_a_drawn_instant_is_back_on_time_and_fresh(lab, s
 
 
 def test_the_cards_checksum_costs_the_kernel_nothing(lab):
-    build(lab, """static char bytes[1400];
+    build(lab, """static char bytes[4000];
         struct sockaddr_in to = {AF_INET, htons(9), {inet_addr("198.18.0.2")}};
         if (!getenv("NO_CHECK")) {
-          for (int i = 0; i < 500; ++i)
-            recv(fd, bytes, sizeof bytes, 0), start = start ?: ns(CLOCK_MONOTONIC);
-          return printf("%ld", ns(CLOCK_MONOTONIC) - start) < 0;
+          for (int i = 0; i < 500;) i += recv(fd, bytes, sizeof bytes, 0) > 0;
+          return printf("%ld", ns(CLOCK_REALTIME) % 1000000000 - 1000000) < 0;
         }
         setsockopt(fd, SOL_SOCKET, SO_NO_CHECK, &(int){atoi(getenv("NO_CHECK"))}, sizeof(int));
-        for (int i = 0; i < 500; ++i) sendto(fd, bytes, sizeof bytes, 0, (void*)&to, sizeof to);""",
+        for (int i = 0; i < 500;) i += sendto(fd, bytes, sizeof bytes, 0, (void*)&to, sizeof to) > 0;""",
           functions="#include <stdlib.h>")
-    receiver = {"hosts": 1, **COUNTED_LINUX, "linux": {"sysctl": {"net.core.rmem_default": 9_000_000}}}
+    receiver = {"hosts": 1, **THREE_CORES, "linux": {"sysctl": {"net.core.rmem_default": 9_000_000}}}
 
     def ns_to_read(no_check):
         sender = program(0, "./poll", env={"NO_CHECK": no_check}, start="1ms")
         return int(lab.run(experiment(sender, program(1, "./poll"), host={"overrides": [receiver]})).text(1))
 
-    assert ns_to_read("1") == pytest.approx(ns_to_read("0"), rel=0.05)
+    assert 0 < ns_to_read("1") == pytest.approx(ns_to_read("0"), rel=0.05)
