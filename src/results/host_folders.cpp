@@ -202,12 +202,21 @@ Path set_aside(const Path& root, const std::vector<std::string>& names) {
 }
 
 void HostFolders::add_epoch(const CommittedEpoch& epoch) {
+  constexpr size_t kCopiedBytesMax = 16 << 20;  // a flood is written straight from the epoch
   std::vector<HostId> due;
   for (std::span<const FileOp> rest = epoch.records.file_ops; !rest.empty();) {
     const HostId host = rest.front().host;
+    const std::span own(rest.begin(),
+                        std::ranges::find_if(rest, [&](const FileOp& op) { return op.host != host; }));
+    rest = rest.subspan(own.size());
+    if (std::ranges::any_of(own, [](const FileOp& op) { return op.data.size() > kCopiedBytesMax; })) {
+      if (waiting_.contains(host)) apply({&host, 1});
+      begun_.insert(host);
+      apply_below(files_, "hosts/", own);
+      continue;
+    }
     Waiting& waiting = waiting_[host];
-    for (; !rest.empty() && rest.front().host == host; rest = rest.subspan(1)) {
-      const FileOp& op = rest.front();
+    for (const FileOp& op : own) {
       waiting.bytes += op.data.size();
       if (is_write(op) && !waiting.ops.empty() &&
           continues(waiting.ops.back(), waiting.ops.back().data.size(), op)) {

@@ -1,6 +1,8 @@
 #include "results/segment.hpp"
 
+#include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -21,10 +23,26 @@
 namespace slowlight {
 namespace {
 
+// A flood of output is coded so much at a time, so that it is not held twice.
+constexpr size_t kBatchBytes = 16 << 20;
+
 // What follows the columns.
-void code_rest(auto&& archive, auto& segment) {
-  archive(segment.start, segment.end, segment.packets_queued, segment.windows, segment.file_ops,
-          segment.unsupported_calls, segment.measurements);
+void code_rest(auto&& archive, auto& segment, const auto& after_each_op) {
+  cereal::size_type ops = segment.file_ops.size();
+  archive(segment.start, segment.end, segment.packets_queued, segment.windows, cereal::make_size_tag(ops));
+  if constexpr (requires { segment.file_ops.resize(ops); }) segment.file_ops.resize(ops);
+  for (auto& op : segment.file_ops) {
+    archive(op);
+    after_each_op();
+  }
+  archive(segment.unsupported_calls, segment.measurements);
+}
+
+// Its whole pages take no memory any more, and read as zeros.
+void release(std::span<char> bytes) {
+  const auto page_bytes = static_cast<uintptr_t>(getpagesize());
+  const size_t ahead = -reinterpret_cast<uintptr_t>(bytes.data()) % page_bytes;
+  madvise(bytes.data() + ahead, (bytes.size() - ahead) / page_bytes * page_bytes, MADV_DONTNEED);
 }
 
 constexpr ByteView kPrivateEnding = " private\n";
@@ -227,8 +245,15 @@ Bytes pack_segment(const Segment& segment) {
   std::vector<size_t> cuts;
   ColumnWriter columns(content, cuts);
   write_columns(columns, segment);
-  code_rest(Encoder(content), segment);
-  const Bytes body = compress_in_parts(content, encode(all_receipts(segment)), cuts);
+  Bytes body = encode(all_receipts(segment));
+  const auto compress_content = [&] {
+    body = compress_in_parts(content, std::move(body), std::exchange(cuts, {}));
+    content.clear();
+  };
+  code_rest(Encoder(content), segment, [&] {
+    if (content.size() >= kBatchBytes) compress_content();
+  });
+  compress_content();
   return header_for(kSegmentFormat, body, writes_private_bytes(segment.file_ops)) + body;
 }
 
@@ -246,11 +271,15 @@ Segment unpack_segment(ByteView bytes) {
   const auto body = segment_body(bytes, kSegmentFormat);
   if (!body) throw Error("a segment is damaged, or comes from a later release");
   Segment segment{.receipts = decode<Receipts>(body->substr(0, sizeof(Receipts)))};
-  const Bytes content = decompress(body->substr(sizeof(Receipts)), kSegmentBytesMax);
+  Bytes content = decompress(body->substr(sizeof(Receipts)), kSegmentBytesMax);
   ColumnReader columns(content);
   read_columns(columns, segment);
   Decoder rest(columns.unread());
-  code_rest(rest, segment);
+  size_t released = 0;
+  code_rest(rest, segment, [&] {
+    const size_t read = content.size() - rest.remaining() - released;
+    if (read >= kBatchBytes) release({&content[std::exchange(released, released + read)], read});
+  });
   if (rest.remaining() != 0) throw DecodeError("a segment has {} bytes too many", rest.remaining());
   return segment;
 }

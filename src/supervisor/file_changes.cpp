@@ -76,11 +76,14 @@ void FileChanges::add(Kind kind, std::string_view path, uint64_t offset, ByteVie
 // Only a replay's display needs the order between streams, so that is given up before it fills the memory.
 void FileChanges::add_in_order(Kind kind, std::string_view path, ByteView data) {
   constexpr size_t kInOrderMax = 1 << 16, kStreamsToSearch = 64;
+  constexpr size_t kJoinedBytesMax = 64 << 20;  // a change is copied whole as it grows, and when it is coded
   const size_t depth = in_order_.size() < kInOrderMax ? 1 : kStreamsToSearch;
   for (size_t back = 1; back <= std::min(depth, in_order_.size()); ++back) {
     FileOp& earlier = in_order_[in_order_.size() - back];
     if (kind > Kind::kAppend || earlier.kind != kind) break;
-    if (earlier.path == path) return void(earlier.data += data);
+    if (earlier.path != path) continue;
+    if (earlier.data.size() + data.size() > kJoinedBytesMax) break;
+    return void(earlier.data += data);
   }
   in_order_.push_back({host_, kind, std::string(path), 0, Bytes(data)});
 }

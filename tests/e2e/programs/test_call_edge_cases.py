@@ -41,6 +41,14 @@ def test_ids_start_over_and_skip_those_in_use(lab, case, ids):
     assert list(map(int, lab.run(experiment(program(0, BOUNDS, case))).text(0).split())) == ids
 
 
+def test_a_flood_of_output_is_held_once(lab):
+    floods = program(0, "sh", "-c", "yes 0123456 | head -c 300000000")
+    output, peak = lab.run_for_peak(experiment(floods), "--epoch", f"{PATIENCE_S}s")
+    assert peak < 480_000_000
+    with open(output.path / "hosts/h0/stdout", "rb") as printed:
+        assert all(printed.read(10**6) == b"0123456\n" * 125_000 for _ in range(300)) and not printed.read()
+
+
 def test_memory_follows_what_files_hold(lab):
     """1.3 GB are written, in what one epoch could hold."""
     output, peak = lab.run_for_peak(experiment(program(0, BOUNDS, "overwrite")), "--epoch", f"{PATIENCE_S}s")
