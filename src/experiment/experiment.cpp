@@ -8,6 +8,7 @@
 #include "contract/ipv6.hpp"
 #include "experiment/document.hpp"
 #include "experiment/executable.hpp"
+#include "experiment/host_refusals.hpp"
 #include "experiment/ideal_time.hpp"
 #include "experiment/includes.hpp"
 #include "experiment/limits.hpp"
@@ -276,8 +277,13 @@ void forget_drawn_faults(Experiment& experiment) {
 
 Experiment resolve_experiment(Document& document, const Path& file,
                               const std::vector<std::string>& overrides) {
+  // A stored run has passed the checks that need its file's other variants, which it lacks.
+  const bool is_stored = std::ranges::any_of(document.children, [](const Document& entry) {
+    return entry.key == kTakenDefaultsKey || entry.key == "program_hashes";
+  });
   forget_taken_defaults(document);
   merge_includes(document, file);
+  const FilesRuns runs = runs_of(document);
   const Setting root(document);
   document.entry(kRdmaDefaultsKey) = {.key = kRdmaDefaultsKey};  // an earlier run's record
   const std::vector<std::string> added_vars = apply_changes(document, overrides);
@@ -321,6 +327,7 @@ Experiment resolve_experiment(Document& document, const Path& file,
   experiment.vars = read_vars(root["vars"]);
   experiment.programs = read_programs(root["programs"], experiment);
   read_program_classes(root, experiment);
+  if (!is_stored) refuse_unused_paths(root["host"], experiment, runs);
   refuse_restarts_of_players(root["faults"], experiment);
   require_true_clocks_for_flows(root["host"], experiment);
   add_telemetry_hint(topology, experiment);

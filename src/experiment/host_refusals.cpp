@@ -1,6 +1,9 @@
 #include "experiment/host_refusals.hpp"
 
+#include <algorithm>
 #include <map>
+
+#include "experiment/host_times.hpp"
 
 namespace slowlight {
 namespace {
@@ -21,6 +24,22 @@ const std::map<std::string_view, std::string_view> kCounterparts = {
     {"min_rto", "the sysctl net.ipv4.tcp_rto_min_us"},
     {"delayed_ack", "the program `ip route change 198.18.0.0/15 dev eth0 quickack 1`"},
     {"ack_coalescing", "linux.interrupt_delay"}};
+
+bool is_rdma_player(const ProgramSettings& program) {
+  return program.is_bundled && Path(program.executable).filename() == "rdma";
+}
+
+bool names_rdma_player(const Document& run) {
+  return run.children.empty() ? run.text.starts_with("rdma ") : run.children.front().text == "rdma";
+}
+
+// The default that has been taken passes.
+bool takes_time(const Setting& given, Duration usual) {
+  if (!given || (!given.is_map() && given.text() == "auto")) return false;
+  contract::Spread spread;
+  const Duration least = read_drawn_time(given, spread);
+  return (least != 0ns && least != usual) || spread.varies();
+}
 
 }  // namespace
 
@@ -58,6 +77,42 @@ void refuse_sockets_settings(const Setting& layer, const HostSettings& kind) {
       given.fail(
           "is for sockets, but under host.nic_owner a program drives these hosts' NICs.\nRemove it. With "
           "host.cpu: counted, a driver pays for its own instructions.");
+  }
+}
+
+FilesRuns runs_of(const Document& file) {
+  FilesRuns runs{.have_other_programs = file.key == "run" && !names_rdma_player(file),
+                 .have_several_nics = file.key == "nics" && file.has_content() && file.text != "1"};
+  for (const Document& part : file.children) {
+    const FilesRuns within = runs_of(part);
+    runs.have_other_programs |= within.have_other_programs;
+    runs.have_several_nics |= within.have_several_nics;
+  }
+  return runs;
+}
+
+void refuse_unused_paths(const Setting& section, const Experiment& experiment, FilesRuns runs) {
+  const bool is_player_alone = experiment.host.rdma && !runs.have_other_programs &&
+                               std::ranges::all_of(experiment.programs, is_rdma_player);
+  const bool may_loop_back = experiment.host.rdma && !is_player_alone;  // between two queue pairs
+  if (const Setting rate = section["internal_rate"];
+      rate && experiment.topology.host_nics() == 1 && !runs.have_several_nics && !may_loop_back)
+    rate.fail("has no effect, since each host has one NIC.\nRemove it, or raise host.nics.");
+  if (!is_player_alone) return;
+  const int counted = experiment.host.cpu.is_counted() ? 1 : 0;
+  const std::pair<const char*, Duration> times[] = {{"tx_delay", 0ns},
+                                                    {"rx_delay", 0ns},
+                                                    {"packet_cost", counted * kCountedPacketCost},
+                                                    {"byte_cost", counted * kCountedByteCost}};
+  std::vector<Setting> layers = section["overrides"].items();
+  layers.push_back(section);
+  for (const Setting& layer : layers) {
+    for (const auto& [key, usual] : times) {
+      if (const Setting given = layer[key]; takes_time(given, usual))
+        given.fail(
+            "is for sockets, but only the `rdma` player runs.\nRemove it. RDMA's times are "
+            "host.rdma.pcie_delay, host.rdma.poll_cost and host.call_cost.");
+    }
   }
 }
 

@@ -1,7 +1,8 @@
 // Settings in a layer of `host` that none of its hosts would obey.
 #pragma once
 
-#include "experiment/host_settings.hpp"
+#include "experiment/document.hpp"
+#include "experiment/experiment.hpp"
 
 namespace slowlight {
 
@@ -12,5 +13,18 @@ void refuse_linuxs_settings(const Setting& layer);
 
 // For a layer on all of whose hosts programs drive the NICs. `kind` is one of them.
 void refuse_sockets_settings(const Setting& layer, const HostSettings& kind);
+
+// What some run of a file may have. A setting that one of them needs passes in all, so that rivals can share
+// a `host` section.
+struct FilesRuns {
+  bool have_other_programs = false;  // than the `rdma` player
+  bool have_several_nics = false;
+};
+
+// Before a variant, a scenario or a --set has changed it.
+FilesRuns runs_of(const Document& file);
+
+// The sockets' times where only the `rdma` player runs, and `internal_rate` where nothing stays in a host.
+void refuse_unused_paths(const Setting& section, const Experiment& experiment, FilesRuns runs);
 
 }  // namespace slowlight

@@ -100,8 +100,9 @@ def test_the_round_trips_that_programs_are_told_cross_the_bus_four_times(lab):
 def test_the_sockets_delays_do_not_lengthen_the_players_timeout(lab, switch):
     outage = {"links": "host", "share": 1, "down": True, "at": "99us", "until": "200us", "reroute": "never"}
     plain, delayed = (
-        lab.run(experiment(program("all", "rdma", "{index}", "{flows}"), topology=fat_tree(1, 2, 1),
-                           host={"rdma": {}, **delays}, switch=switch, faults=[outage],
+        lab.run(experiment(program("all", "rdma", "{index}", "{flows}"), program(0, "true"),
+                           topology=fat_tree(1, 2, 1), host={"rdma": {}, **delays}, switch=switch,
+                           faults=[outage],
                            traffic={"incast": {"senders": 1, "size": "1kB"}})).table("flows.csv")[0]["fct_ns"]
         for delays in ({}, {"tx_delay": "20us", "rx_delay": "20us..30us"}))
     assert int(plain) > 1_000_000 and delayed == plain

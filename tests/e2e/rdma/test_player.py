@@ -44,6 +44,17 @@ def test_small_flows_on_an_empty_network_take_their_ideal_time_and_a_poll(lab, d
         assert 100 < time - float(row["ideal_ns"]) < 250
 
 
+@pytest.mark.parametrize("key, value", [("tx_delay", "5us"), ("rx_delay", "0..5us"), ("packet_cost", "1us"),
+                                        ("byte_cost", "1ns"), ("internal_rate", "1Gbps")])
+def test_what_the_player_would_not_obey_is_refused_unless_a_rival_needs_it(lab, key, value):
+    settings = listing(lab, "0,1,1,20000\n", host={"rdma": {}, key: value})
+    settings["programs"][0]["run"][0] = "rdma"
+    assert f"host.{key}" in lab.run(settings, status=2).process.stderr
+    variants = {"own": {}, "rival": {"programs": [program("all", "tcp", "{index}", "{flows}")]}}
+    output = lab.run({**settings, "variants": variants, "variant": "own"})
+    slowlight("run", output.path / "experiment.yaml", "-o", lab.path / "again")
+
+
 @pytest.mark.parametrize("payload, polls", [({}, 1), ({"payload": "fresh"}, 0)])
 def test_results_are_the_same_everywhere(lab, payload, polls):
     settings = playing({**WEB_SEARCH, **payload}, "--poll", polls)
