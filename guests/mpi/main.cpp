@@ -95,13 +95,15 @@ int run_job(const std::vector<std::string>& hosts, char* const* command) {
     const int listener = prepare();
     return lead(listener, spawn(command), std::span(hosts).subspan(1));
   }
-  // The first waits for each host to come once. One that comes back from a crash knows so by this file.
-  const std::string mark = ".mpi-" + std::to_string(port());
-  if (const std::optional<int> tie = greet(hosts.front(), name.data(), std::filesystem::exists(mark))) {
-    std::ofstream(mark).close();
+  // The first waits for each host to come once. Of these two marks, only one outlasts a crash.
+  const std::string mark = "/tmp/mpi-" + std::to_string(port()) + ".joined", lasting_mark = "/var" + mark;
+  const bool has_come_back = std::filesystem::exists(lasting_mark) && !std::filesystem::exists(mark);
+  if (const std::optional<int> tie = greet(hosts.front(), name.data(), has_come_back)) {
+    if (!has_come_back) {
+      for (const std::string& path : {lasting_mark, mark}) std::ofstream(path).close();
+    }
     follow(prepare(), *tie);
   }
-  std::filesystem::remove(mark);
   return 0;
 }
 

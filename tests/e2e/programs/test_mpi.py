@@ -80,7 +80,7 @@ def test_a_child_that_it_did_not_start_may_end(lab):
 
 
 @pytest.mark.parametrize("crash", [{"at": "100ms"}, {"at": "100ms", "until": "200ms"},
-                                   {"at": "100ms", "until": "2s"}])
+                                   {"at": "100ms", "until": "2s"}, {"at": "2s", "until": "3s"}])
 def test_a_job_ends_well_without_a_host_that_has_crashed(lab, crash):
     script = "sleep 1; mpirun.openmpi --host h0,h2 hostname | sort"
     output = lab.run(experiment(program("all", "mpi", "0-2", "sh", "-c", script), stop="1000s",
