@@ -5,4 +5,4 @@
 - **Cause:** A packet that waited was shown as it joined the NIC's queue, which is after its delay.
 - **Fix:** It is shown `tx_delay` before that. Showing every packet after its delay would have moved the stamps of all unpaced ones.
 - **Test:** `test_a_packet_socket_sees_paced_datagrams_when_they_leave` in `tests/e2e/programs/test_what_outages_leave.py`.
-- **Cost:** One more timed event for each paced packet of a tapped host. Of a drawn `tx_delay`, a paced packet's stamp still includes what was drawn above the least.
+- **Cost:** One more timed event for each paced packet of a tapped host.

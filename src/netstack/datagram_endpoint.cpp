@@ -110,12 +110,17 @@ void DatagramEndpoint::on_room() {
     // As under `fq`, the gap follows the packet's real departure, so no burst makes up for a pause.
     const VirtualTime due = ip_.nic().awake_from(std::max({options.not_before, next_paced_, ip_.now()}));
     next_paced_ = std::min(due + Duration(draft.bytes * 1'000'000'000'000 / pacing_bytes_per_second), kNever);
-    if (due > std::max(ip_.now(), options.not_before))  // and pays its tx_delay from then
+    if (due > std::max(ip_.now(), options.not_before)) {  // and pays its tx_delay from then
       paced_until_ = ip_.nic().egress_of(*this).delayed(due, paced_until_);
+      let_go_ = due;
+    }
     has_paced_ = true;
   }
-  if (has_paced_)
-    options.not_before = std::max(options.not_before, paced_until_);  // even if that has been lifted
+  if (paced_until_ > options.not_before) {  // even if the pace has been lifted
+    const Duration least = ip_.nic().egress_of(*this).least_delay();
+    options.drawn_delay = paced_until_ - std::max(let_go_ + least, options.not_before);
+    options.not_before = paced_until_;
+  }
   if (dispatch.stamps.any()) stamp(draft, dispatch.stamps);
   ip_.send(draft, options);
 }

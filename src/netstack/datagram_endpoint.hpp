@@ -249,7 +249,8 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
   nic::Backlog backlogs_[nic::kNicPriorities];
   Datagrams& layer_;
   VirtualTime next_paced_ = kTimeZero;
-  VirtualTime paced_until_ = kTimeZero;  // when the last that was held back joins the NIC's queue
+  VirtualTime let_go_ = kTimeZero;       // when the last that was held back begins its tx_delay
+  VirtualTime paced_until_ = kTimeZero;  // and when it joins the NIC's queue
   Ring<Report> reports_;
   Ring<PendingStamp> pending_stamps_;
 

@@ -93,15 +93,16 @@ Draft Ip::draft_copy(uint32_t destination, const uint8_t* packet, uint32_t bytes
   const uint8_t priority = tos_priority(header_at<IpHeader>(draft.packet).tos);
   const nic::Outbound packet{options.sender, name_of(draft), bytes, priority, options.stamped};
   if (!is_instant(draft, options.sender))
-    return send_past_tap(egress_of(draft, options.sender), packet, options.not_before);
+    return send_past_tap(egress_of(draft, options.sender), packet, options.not_before, options.drawn_delay);
   announce(packet, true);
   loopback_.push({{.time = now(), .bytes = bytes}, draft.packet});
 }
 
 // As on Linux, the tap lies behind the pacing.
-[[gnu::noinline]] void Ip::send_past_tap(uint32_t egress, const nic::Outbound& packet,
-                                         VirtualTime not_before) {
-  if (tap && not_before > now()) return nic_.egress(egress).send_and_announce(packet, not_before);
+[[gnu::noinline]] void Ip::send_past_tap(uint32_t egress, const nic::Outbound& packet, VirtualTime not_before,
+                                         Duration drawn_delay) {
+  if (tap && not_before > now())
+    return nic_.egress(egress).send_and_announce(packet, not_before, drawn_delay);
   announce(packet, egress >= nic::Sender::kInside);
   nic_.egress(egress).send(packet, not_before);
 }

@@ -79,6 +79,7 @@ struct SendOptions {
   Endpoint* sender = nullptr;
   VirtualTime not_before = kTimeZero;
   bool stamped = false;
+  Duration drawn_delay{};  // of the wait until `not_before`: the part of tx_delay beyond the least
 };
 
 // Sees every packet that the host sends.
@@ -236,7 +237,7 @@ class Ip final : private nic::Outlet {
     const nic::Outbound packet{options.sender, draft.buffer, static_cast<uint16_t>(draft.bytes), priority,
                                options.stamped};
     if (tap) [[unlikely]]
-      return send_past_tap(egress, packet.copy(), options.not_before);
+      return send_past_tap(egress, packet.copy(), options.not_before, options.drawn_delay);
     nic_.egress(egress).send(packet, options.not_before);
   }
 
@@ -298,7 +299,8 @@ class Ip final : private nic::Outlet {
   }
   void carry(const nic::Outbound& packet, VirtualTime last_bit) override;
   void announce(const nic::Outbound& packet, bool stays_inside) override;
-  void send_past_tap(uint32_t egress, const nic::Outbound& packet, VirtualTime not_before);
+  void send_past_tap(uint32_t egress, const nic::Outbound& packet, VirtualTime not_before,
+                     Duration drawn_delay);
   void send_from_arena(const Draft& draft, const SendOptions& options);
   void send_fragments(const Draft& whole, SendOptions options);
 

@@ -85,8 +85,9 @@ void Egress::set_rate(Rate rate) {
   enqueue(packet);
 }
 
-[[gnu::noinline]] void Egress::send_and_announce(const Outbound& packet, VirtualTime not_before) {
-  const Duration lead = tx_delay_max_ == Duration{} ? Duration{} : context_.port.config.net.tx_delay;
+[[gnu::noinline]] void Egress::send_and_announce(const Outbound& packet, VirtualTime not_before,
+                                                 Duration drawn_delay) {
+  const Duration lead = least_delay() + drawn_delay;
   if (not_before > context_.now() + lead) {
     push_held({not_before - lead, holds_++, packet, false, true});
   } else {

@@ -98,8 +98,9 @@ class Egress {
   // The packet joins its queue after tx_delay, and not before `not_before`.
   void send(const Outbound& packet, VirtualTime not_before = kTimeZero);
 
-  // For a packet whose time is yet to come. The NIC's Outlet hears of it when its tx_delay begins.
-  void send_and_announce(const Outbound& packet, VirtualTime not_before);
+  // For a packet whose time is yet to come. The NIC's Outlet hears of it when its tx_delay begins, which
+  // is longer than the least by `drawn_delay`.
+  void send_and_announce(const Outbound& packet, VirtualTime not_before, Duration drawn_delay);
 
   // For a sender that is going away. Its packets still leave.
   void forget(Sender& sender);
@@ -107,6 +108,10 @@ class Egress {
   // When a packet that is let go at this time joins its queue. Those of one sender must be asked for in
   // order.
   VirtualTime delayed(VirtualTime time, VirtualTime& last_ready);
+
+  Duration least_delay() const {
+    return tx_delay_max_ == Duration{} ? Duration{} : context_.port.config.net.tx_delay;
+  }
 
   bool holds_unsent() const { return occupied_ != 0 || !held_.empty(); }
 

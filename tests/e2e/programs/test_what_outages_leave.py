@@ -108,8 +108,7 @@ def test_paced_datagrams_stand_still_in_a_pause_and_keep_their_pace_after_it(lab
     assert paused[-1] == pytest.approx(plain[-1] + 2 * MS, abs=12_000)
 
 
-@pytest.mark.parametrize("delay_ns", [0, 5000, 50_000])
-def test_a_packet_socket_sees_paced_datagrams_when_they_leave(lab, delay_ns):
+def run_tapped(lab, tx_delay):
     build(lab, SENDER)
     watch = """
         import socket, struct
@@ -117,11 +116,21 @@ def test_a_packet_socket_sees_paced_datagrams_when_they_leave(lab, delay_ns):
         tap.setsockopt(socket.SOL_SOCKET, 35, 1)  # SO_TIMESTAMPNS
         for _ in range(400):
             print(struct.unpack("qq", tap.recvmsg(1, 99)[1][0][2])[1])"""
-    output = lab.run(pair(python(0, watch), program(0, "./node", start="10ms"), program(1, GUEST, "sink"),
-                          stop="30ms", host={"tx_delay": f"{delay_ns}ns"}))
+    return lab.run(pair(python(0, watch), program(0, "./node", start="10ms"), program(1, GUEST, "sink"),
+                        stop="30ms", host={"tx_delay": tx_delay}))
+
+
+@pytest.mark.parametrize("delay_ns", [0, 5000, 50_000])
+def test_a_packet_socket_sees_paced_datagrams_when_they_leave(lab, delay_ns):
+    output = run_tapped(lab, f"{delay_ns}ns")
     leads = [arrival[2] - stamp
              for (stamp,), arrival in zip(numbers(output, 0), numbers(output, 1), strict=True)]
     assert delay_ns < min(leads) and max(leads) < min(delay_ns + 10_000, min(leads) + 1000)
+
+
+def test_a_drawn_tx_delay_comes_after_a_paced_datagrams_stamp(lab):
+    plain, drawn = (numbers(run_tapped(lab, delay), 0) for delay in ("0ns", "2us..40us"))
+    assert len(plain) == 400 and drawn == plain
 
 
 @pytest.mark.parametrize("stack", STACKS)
