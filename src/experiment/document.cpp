@@ -150,15 +150,19 @@ class Converter : YAML::EventHandler {
   uint64_t text_bytes_ = 0;
 };
 
+// Other readers of YAML would take some for something other than text. A control character must be escaped,
+// or the file's reader would make a line's end of a carriage return.
+YAML::Emitter& emit_text(YAML::Emitter& out, const std::string& text) {
+  const auto is_special = [](unsigned char c) {
+    return c < ' ' || c == 0x7f || c == '{' || c == '}' || c == ':';
+  };
+  if (std::ranges::any_of(text, is_special)) out << YAML::DoubleQuoted;
+  return out << text;
+}
+
 void emit(YAML::Emitter& out, const Document& document) {
   if (document.kind == Kind::kText) {
-    // Other readers of YAML would take these for something other than text.
-    // A control character must be escaped, or the file's reader would make a line's end of a carriage return.
-    const auto is_special = [](unsigned char c) {
-      return c < ' ' || c == 0x7f || c == '{' || c == '}' || c == ':';
-    };
-    if (std::ranges::any_of(document.text, is_special)) out << YAML::DoubleQuoted;
-    out << document.text;
+    emit_text(out, document.text);
   } else if (document.kind == Kind::kList) {
     const auto is_text = [](const Document& item) { return item.kind == Kind::kText; };
     if (std::ranges::all_of(document.children, is_text)) out << YAML::Flow;
@@ -168,7 +172,7 @@ void emit(YAML::Emitter& out, const Document& document) {
   } else {
     out << YAML::BeginMap;
     for (const Document& entry : document.children) {
-      if (entry.has_content()) emit(out << YAML::Key << entry.key << YAML::Value, entry);
+      if (entry.has_content()) emit(emit_text(out << YAML::Key, entry.key) << YAML::Value, entry);
     }
     out << YAML::EndMap;
   }

@@ -72,11 +72,31 @@ bool any_variant_mentions(const Document& variants, const Document& programs, co
   });
 }
 
+// A resolved file has its variant and scenario laid over it already, and only their names are left.
+void refuse_other_choice(const Document& resolved, const std::string& assignment) {
+  for (const std::string kind : {"variant", "scenario"}) {
+    if (kind == "variant" && trim(assignment).starts_with("scenario")) continue;  // which comes on top
+    Document before = resolved, after = resolved;
+    const std::string name = before.entry(kind).text;
+    if (name.empty() || !before.entry(kind + 's').entry(name).children.empty()) continue;
+    apply_override(after, assignment);
+    if (emit_document(after) == emit_document(resolved)) continue;
+    throw InputError(
+        "--set {}: this resolved file has the {} {} laid over it already.\nGive that to the first file, or "
+        "set "
+        "the keys themselves.",
+        assignment, kind, quoted_text(name));
+  }
+}
+
 // The file, then its variant, its scenario and each --set. Returns the vars that one of those gave a value,
 // but for those that another variant or scenario, or a program that a --set replaced, may need.
 std::vector<std::string> apply_changes(Document& document, const std::vector<std::string>& overrides) {
   for (const std::string& assignment : overrides) {
-    if (is_about_choices(assignment)) apply_override(document, assignment);
+    if (!is_about_choices(assignment)) continue;
+    if (std::ranges::count(document.children, "program_hashes", &Document::key) > 0)
+      refuse_other_choice(document, assignment);
+    apply_override(document, assignment);
   }
   const Document variants = document.entry("variants");
   const Document scenarios = document.entry("scenarios");

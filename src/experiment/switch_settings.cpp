@@ -34,7 +34,7 @@ bool asks_for_defaults(const Setting& feature) {
 EcnSettings read_ecn(const Setting& section) {
   section.allow_keys({"min", "max", "probability", "at", "priorities"});
   EcnSettings ecn;
-  ecn.bytes_min = section["min"].bytes(0, kBufferBytesMax);
+  ecn.bytes_min = section["min"].or_default("100kB").bytes(0, kBufferBytesMax);
   ecn.bytes_max = section["max"].or_default(section["min"].text()).bytes(ecn.bytes_min, kBufferBytesMax);
   ecn.probability = section["probability"].or_default("1").number(0, 1);
   ecn.at = section["at"].or_default("enqueue").choice<EcnSettings::Moment>({"enqueue", "dequeue"});

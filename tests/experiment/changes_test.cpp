@@ -43,6 +43,7 @@ TEST_F(ChangedFile, a_resolved_file_takes_any_change_as_its_original_does) {
                              "host.rdma=null",
                              "host.overrides=[{hosts: 0, nic_owner: dpdk}, {hosts: 1, cores: 2}]",
                              "host.overrides=[{hosts: 0, cpu: counted}]",
+                             "switch.ecn={}",
                              "switch.ecn.min=30kB",
                              "switch.ecn.min=50kB",
                              "switch.tor.ecn={min: 20kB}",

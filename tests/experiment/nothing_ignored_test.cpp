@@ -107,6 +107,13 @@ TEST_F(Input, a_key_that_can_have_no_effect_is_refused) {
   EXPECT_THAT(refusal_with({"trace.from=1s"}), Says("trace.from begins at 1s"));
 }
 
+TEST_F(Input, an_empty_ecn_map_marks_by_the_default_threshold) {
+  const Experiment experiment = load_with({"switch={ecn: {}}"});
+  const Topology topology(experiment.topology);
+  const PortSettings& port = experiment.switches.of(topology, topology.uplink(0).to).ports.at(0);
+  EXPECT_EQ(port.ecn.value_or(EcnSettings{}).bytes_min, 100'000);
+}
+
 TEST_F(Input, an_ecn_threshold_that_no_queue_reaches_is_refused) {
   EXPECT_THAT(refusal_with({"switch={ecn: {min: 1600kB}}"}), Says("switch.ecn.min", "port_buffer", "500kB"));
   EXPECT_THAT(refusal_with({"switch={ecn: {min: 100kB}, aggregation: {port_buffer: 100kB}}"}),

@@ -79,7 +79,7 @@ def test_the_list_of_settings_is_made_from_the_schema():
 def test_the_defaults_in_the_schema_are_those_that_a_run_fills_in(tmp_path):
     (tmp_path / "bare.yaml").write_text("""
         topology: {fat_tree: {racks_per_pod: 2, hosts_per_rack: 2}}
-        switch: {ecn: {min: 10kB}, shared_buffer: {}, pfc: {}, aggregation: {pfc: off, trim: {}}}
+        switch: {ecn: {}, shared_buffer: {}, pfc: {}, aggregation: {pfc: off, trim: {}}}
         host: {rdma: {}}
         programs: [{run: /bin/true}]
         traffic: {tree_all_reduce: {size: 1kB}, training_step: {forward: 1us, data: {size: 1kB}}}
