@@ -64,8 +64,8 @@ StoredRun find_recording(const StoredRun& run, VirtualTime until, const Path& ou
   return run.record(options.host, until, folder, options.placement);
 }
 
-// The one whose path has the most last parts in common with `given`. Throws InputError if that does not tell.
-Path likest_namesake(const Path& given, const std::vector<Path>& candidates, FileStore& store) {
+// Those whose paths have the most last parts in common with `given`. Throws InputError if they differ.
+std::vector<Path> likest_namesakes(const Path& given, const std::vector<Path>& candidates, FileStore& store) {
   const auto backwards = [](const Path& path) {
     std::vector<Path> parts(path.begin(), path.end());
     std::ranges::reverse(parts);
@@ -84,7 +84,7 @@ Path likest_namesake(const Path& given, const std::vector<Path>& candidates, Fil
         "the run used both {} and {}. Give the rebuilt one in a folder that is named like its own.",
         best[0].string(), rival.string());
   }
-  return best[0];
+  return best;
 }
 
 // Replaces the file of the same name that the run used, or else the host's first program.
@@ -105,9 +105,7 @@ void substitute_program(const StoredRun& run, FileStore& store, const Options& o
         store.content_at(pin.path))
       candidates.emplace_back(pin.path);
   }
-  auto namesake = std::ranges::find(candidates, options.program.filename(), &Path::filename);
-  if (namesake != candidates.end() && namesake - candidates.begin() >= std::ssize(programs))
-    *namesake = likest_namesake(options.program, candidates, store);
+  const auto namesake = std::ranges::find(candidates, options.program.filename(), &Path::filename);
   if (namesake == candidates.end() && programs.empty())
     throw InputError("h{} runs no program.", options.host);
   const std::string name = options.program.filename();
@@ -116,9 +114,11 @@ void substitute_program(const StoredRun& run, FileStore& store, const Options& o
         "the run used no library named {}. Give the rebuilt one under the name by which it was loaded.",
         name);
   }
-  const Path original = namesake != candidates.end() ? *namesake : candidates.front();
-  store.substitute(original, read_file(options.program));
-  fmt::print(stderr, "Running {} in place of {}.\n", options.program.string(), original.string());
+  std::vector<Path> originals = {namesake != candidates.end() ? *namesake : candidates.front()};
+  if (namesake != candidates.end() && namesake - candidates.begin() >= std::ssize(programs))
+    originals = likest_namesakes(options.program, candidates, store);
+  for (const Path& original : originals) store.substitute(original, read_file(options.program));
+  fmt::print(stderr, "Running {} in place of {}.\n", options.program.string(), originals[0].string());
 }
 
 bool print_findings(const LoneHost& host, const std::optional<HostTotals>& expected) {

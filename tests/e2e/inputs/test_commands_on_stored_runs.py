@@ -66,6 +66,13 @@ def test_replay_replaces_the_namesake_that_lies_in_a_like_folder(lab):
     assert "used both" in slowlight(*replay, lab.path / "new/main.sh", status=2).stderr
 
 
+def test_replay_replaces_no_other_file_with_the_same_bytes(lab):
+    file = project(lab.path, "sh a.sh; sh b.sh",
+                   files={"exp/a.sh": "echo old", "exp/b.sh": "echo old", "new/b.sh": "echo new"})
+    replay = "replay", run(file, lab.path / "out").path, "--host", 0, *ONE, "--program"
+    assert slowlight(*replay, lab.path / "new/b.sh").stdout == "old\nnew\n"
+
+
 def test_a_recording_that_is_cut_tells_its_programs_what_the_run_did(lab):
     """Some hints follow `stop`."""
     script = "env | sort; cat $SLOWLIGHT_DETOURS </dev/null"
