@@ -1,7 +1,7 @@
 // `slowlight plan`.
 #include <nlohmann/json.hpp>
 
-#include "base/scratch_folder.hpp"
+#include "base/temporary_folder.hpp"
 #include "cli/command.hpp"
 #include "cli/options.hpp"
 #include "experiment/units.hpp"
@@ -88,7 +88,7 @@ int plan(Options& options) {
   cluster.policy.overtime = {};
   cluster.policy.checkpoint_interval = 24h;
   cluster.policy.rebalance = false;
-  const ScratchFolder scratch(std::filesystem::temp_directory_path() / "slowlight-plan");
+  const TemporaryFolder scratch(std::filesystem::temp_directory_path() / "slowlight-plan");
   Cluster workers(cluster, scratch.path() / "state");
   (options.json ? print_json : print_table)(make_plan(loaded, workers, options.plan, scratch.path()),
                                             options.round_trip.has_value());

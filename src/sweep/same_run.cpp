@@ -1,6 +1,6 @@
 #include "sweep/same_run.hpp"
 
-#include "base/scratch_folder.hpp"
+#include "base/temporary_folder.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/local_disk.hpp"
 #include "experiment/executable.hpp"
@@ -16,11 +16,18 @@ std::optional<History> history_if_unfinished(const Path& folder) {
   return load_manifests(ledger);
 }
 
+// The file's name, less its digits.
+std::string without_numbers(const Path& file) {
+  std::string name = file.filename();
+  std::erase_if(name, [](unsigned char c) { return std::isdigit(c); });
+  return name;
+}
+
 // A job's log appears in the folder where the job starts, which Python may list at any import. The run in
-// `folder` goes on without such files, as if it had never stopped. But one may be meant as an input if guests
-// have looked for it, or have read another there with its extension.
-std::vector<std::string> files_left_by_jobs(const Path& folder, const History& begun,
-                                            const std::string& experiment_folder) {
+// `folder` goes on without this job's, and those that the jobs in between left under their own numbers, as if
+// it had never stopped. But not if guests have looked for one.
+std::vector<std::string> logs_of_jobs(const Path& folder, const History& begun,
+                                      const std::string& experiment_folder) {
   const Path here = fs::current_path();
   const auto is_here = [&](const std::string& path) {
     const auto within = after_working_folder(path);
@@ -30,14 +37,11 @@ std::vector<std::string> files_left_by_jobs(const Path& folder, const History& b
   Pins pins = begun.run.pins;
   begun.epochs.add_pins_to(pins);
   const BlobFolder blobs(folder / kLedgerFolder / kBlobFolder);
-  std::set<Path> known, extensions;
+  std::set<Path> known;
   bool is_listed = false;
   for (const Pin& pin : pins) {
     const Path path = pin.path;
-    if (!is_note(pin) && is_here(path.parent_path())) {
-      known.insert(path.filename());
-      if (is_file(pin)) extensions.insert(path.extension());
-    }
+    if (!is_note(pin) && is_here(path.parent_path())) known.insert(path.filename());
     if (pin.kind != EntryKind::kFolder || !pin.blob || !is_here(path)) continue;
     const auto listing = blobs.read(pin.blob);
     if (!listing) return {};
@@ -46,9 +50,15 @@ std::vector<std::string> files_left_by_jobs(const Path& folder, const History& b
   }
   std::vector<std::string> left;
   if (!is_listed) return left;
+  std::set<std::string> own;
+  for (const char* stream : {"/proc/self/fd/1", "/proc/self/fd/2"}) {
+    std::error_code closed;
+    if (const Path log = fs::read_symlink(stream, closed); log.parent_path() == here)
+      own.insert(without_numbers(log));
+  }
   for (const auto& entry : fs::directory_iterator(here)) {
     if (is_regular_file(entry.symlink_status()) && !known.contains(entry.path().filename()) &&
-        !extensions.contains(entry.path().extension()))
+        own.contains(without_numbers(entry.path())))
       left.push_back(entry.path());
   }
   return left;
@@ -85,9 +95,12 @@ void require_same_run(const Path& folder, const ExperimentSource& source,
   std::optional<Experiment> begun;
   if (const auto history = history_if_unfinished(folder)) {
     begun = decode_inputs(history->run.inputs).experiment;
-    std::ranges::move(files_left_by_jobs(folder, *history, begun->folder), std::back_inserter(hidden));
+    std::ranges::move(logs_of_jobs(folder, *history, begun->folder), std::back_inserter(hidden));
   }
-  const ScratchFolder scratch(folder / ".inputs");  // a container may have no TMPDIR
+  // An unfinished one is proved from time zero by today's model.
+  if (!begun && held->model != kModel)
+    throw InputError("{}", explain_changed_model(folder, held->model, "its run has ended"));
+  const TemporaryFolder scratch(folder / ".inputs");  // a container may have no TMPDIR
   PinnedFiles files(source, scratch.path() / "blobs", std::move(hidden));
   const LoadedExperiment loaded = files.load({.overrides = overrides});
   const Identity wanted = Identity::of(loaded.experiment, held->model);

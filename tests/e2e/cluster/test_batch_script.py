@@ -27,10 +27,10 @@ def submit(lab):
            "SLURM_EXPORT_ENV": "SLOWLIGHT"}
     jobs = []
 
-    def start(*options, script="slowlight.sbatch", output="out", experiment=lab.inputs / "e.yaml"):
+    def start(*options, script="slowlight.sbatch", output="out", experiment=lab.inputs / "e.yaml", log=None):
         jobs.append(subprocess.Popen(["bash", ROOT / "examples" / script, experiment,
                                       f"{lab.path}/{output}", *options], env=env, cwd=lab.inputs,
-                                     start_new_session=True))
+                                     start_new_session=True, stdout=log))
         return jobs[-1]
     yield start
     for job in jobs:
@@ -94,12 +94,13 @@ def test_an_unfinished_run_is_not_passed_off_for_one_of_other_places(lab, submit
 
 
 def test_a_run_goes_on_beside_a_new_log_but_not_beside_a_new_input(lab, submit, unfinished):
-    (lab.inputs / "run-2.log").write_text("The next job's")
-    for name in "b.sh", "absent.conf", "data/more.log":
-        (lab.inputs / name).touch()
-        assert submit().wait(PATIENCE_S) == 2, name
-        (lab.inputs / name).unlink()
-    assert submit().wait(PATIENCE_S) == 0
+    (lab.inputs / "run-2.log").write_text("A job's in between")
+    with open(lab.inputs / "run-10.log", "w") as log:
+        for name in "b.sh", "absent.conf", "data/more.log", "new.csv", "other.log":
+            (lab.inputs / name).touch()
+            assert submit(log=log).wait(PATIENCE_S) == 2, name
+            (lab.inputs / name).unlink()
+        assert submit(log=log).wait(PATIENCE_S) == 0
     assert unfinished.text(0) == "a.sh data e.yaml data/late\nbegun\nold"
     assert submit().wait(PATIENCE_S) == 2
 

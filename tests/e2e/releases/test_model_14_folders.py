@@ -54,3 +54,9 @@ def test_a_stopped_one_with_that_releases_player_is_left_as_it_is(old):
 
 def test_todays_release_has_a_version_of_its_own(old):
     assert slowlight("--version").stdout.strip() not in (old("long").path / "experiment.yaml").read_text()
+
+
+def test_a_job_does_not_take_a_complete_one_for_todays(old):
+    output = old("sprayed").path
+    refused = slowlight("run", output / "experiment.yaml", "-o", output, "--or-resume", status=2)
+    assert "run by model 14" in refused.stderr
