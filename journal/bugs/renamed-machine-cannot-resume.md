@@ -8,3 +8,4 @@
 - **Fix, later:** With the output on a file server or copied, nothing on the machine was the launch's. Now each launch leaves a token in `/var/tmp`. The test's clone had this very disk, so it now lacks the token, as a true one does.
 - **Cost:** Eight bytes and one sync for each launch. After disks have swapped names, or in a new container, the run still aborts by name.
 - **Fix, last:** The launch keeps one hash of the statuses in each folder of commands, libraries and Python, so those files need no name for the machine. The test is `test_a_machine_that_nothing_else_names_knows_its_software_by_its_statuses`. It costs up to about 10,000 `lstat` calls. Other software, as in `/opt`, still stops such a run by name.
+- **Fix, in part:** The launch hashes the system's files whose paths are written in the user's pinned texts, wherever they lie and however large. The test is `test_a_system_file_that_a_script_names_is_known_on_any_machine`; the older tests now hide that path from the launch. A computed path still stops the run by name. A second token in the home folder would lie on the same file server as the output, and a disk's serial number is often empty in a virtual machine, so neither was built.

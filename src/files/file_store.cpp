@@ -53,7 +53,11 @@ void FileStore::take_over(const Path& blob_folder, Survey earlier) {
     if (!pin.blob || exists(blobs_.path(pin.blob))) continue;
     // What cannot be read is looked for among the originals.
     if (access(copy.c_str(), R_OK) == 0) {
-      blobs_.put_as(pin.blob.name().data(), read_file(copy), mode_for_copy(copy, blobs_.folder()));
+      const Bytes bytes = read_file(copy);
+      if (blob_id(bytes) != pin.blob) continue;
+      const mode_t mode = mode_for_copy(copy, blobs_.folder());
+      originals_->blobs().put(bytes, mode);
+      blobs_.put(bytes, mode, originals_->blobs());
     } else if (errno == EACCES && !pinner_.read_original(pin)) {
       throw InputError(
           "this user may not read {}, the stored run's copy of {}, and has no original that is the same. Ask "

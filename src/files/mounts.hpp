@@ -13,6 +13,7 @@ class Mounts {
  public:
   Mounts();
 
+  bool is_point(const Path& path) const { return points_.contains(path); }
   bool is_silent(const Path& path) const;
 
   // Whether one of its own entries is.

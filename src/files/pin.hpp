@@ -32,6 +32,10 @@ inline bool is_file(const Pin& pin) {
   return pin.kind == EntryKind::kFile || pin.kind == EntryKind::kProgram;
 }
 
+inline bool is_listing(const Pin& pin) {
+  return pin.question == FileQuestion::kContent && pin.kind == EntryKind::kFolder;
+}
+
 inline bool is_withheld(const Pin& pin) {
   return pin.kind != EntryKind::kLink && pin.link_target.starts_with(contract::kWithheldMark);
 }
@@ -50,8 +54,7 @@ inline constexpr const char* kLibraryCache = "/etc/ld.so.cache";
 
 // Of the launch's pins: a program, a library, a file that an argument names, or a step on the way to one.
 inline bool is_fixed_at_launch(const Pin& pin) {
-  const bool is_listing = pin.question == FileQuestion::kContent && pin.kind == EntryKind::kFolder;
-  return pin.kind != EntryKind::kMissing && !is_listing && pin.path != kLibraryCache;
+  return pin.kind != EntryKind::kMissing && !is_listing(pin) && pin.path != kLibraryCache;
 }
 
 // Whether it answers no guest's question, and only travels with the run's record.

@@ -236,6 +236,7 @@ mode_t Pinner::mode_for_copy(const Pin& pin) const {
 // The bundled guests are no secret, wherever they are installed.
 mode_t Pinner::mode_for_results(const Pin& pin) const {
   const Path real = visibility_.real_path(pin.path);
+  if (is_listing(pin) && pin.size != 0 && visibility_.may_hold_neighbours(real)) return mode_for_copy(pin);
   if (pin.kind == EntryKind::kMissing || !visibility_.is_asked_for(real) || !visibility_.is_data(real) ||
       policy_.bundled.contains(pin.path))
     return 0644;
@@ -249,7 +250,7 @@ bool Pinner::substitute(const std::string& path, ByteView bytes) {
   const BlobId original = content(file.path).blob;
   const BlobId replacement = *pinned_blobs_.insert(blobs_.put(bytes)).first;
   for (auto& [name, pin] : contents_) {
-    if (pin.blob != original) continue;
+    if (pin.blob != original || real_path(name) != real_path(file.path)) continue;
     pin.blob = replacement;
     pin.size = entries_[name].size = bytes.size();
   }
@@ -286,41 +287,56 @@ void Pinner::write_tree(const Path& root) const {
   }
 }
 
+// A passage that holds anything that guests may read names the neighbours too. Python lists such folders
+// unasked, so a stop would refuse sound runs, and nothing tells what a program makes of a gap.
 Pinner::Listing Pinner::list(const Path& path) const {
   const Path folder = visibility_.real_path(path);
   const bool is_passage = visibility_.is_passage(folder);
   const Originals::Names& found = originals_.names(folder);
-  if (!is_passage && !earlier_.empty() && !originals_.entry(folder).exists()) refuse_unstored(folder);
-  if (!is_passage && found.change != Change::kNone) Originals::refuse(folder, {.change = found.change});
+  const auto require_unchanged = [&] {
+    if (!earlier_.empty() && !originals_.entry(folder).exists()) refuse_unstored(folder);
+    if (found.change != Change::kNone) Originals::refuse(folder, {.change = found.change});
+  };
+  if (!is_passage) require_unchanged();
   std::set<std::string> all = visibility_.offered_in(folder);
   all.insert(found.names.begin(), found.names.end());
-  std::map<std::string, EntryKind> names;
-  bool is_cut = false, lacks_folder = false, lacks_data = false;
-  for (const std::string& name : all) try {
-      const Path real = folder / name;
-      const bool is_wanted = is_passage ? visibility_.is_asked_for(real) : visibility_.could_list(real);
+  std::map<std::string, EntryKind> names, unshown;
+  bool is_cut = false, lacks_folder = false, has_program = false;
+  for (const std::string& name : all) {
+    const Path real = folder / name;
+    const bool is_wanted = is_passage ? visibility_.is_asked_for(real) : visibility_.could_list(real);
+    try {
       if (const Pin* pin = known_entry(path / name); is_passage && is_wanted && pin != nullptr) {
         if (pin->kind != EntryKind::kMissing) names.emplace(name, pin->kind);
         is_cut |= is_withheld(*pin);
         continue;
       }
       const Originals::Entry& original = originals_.entry(real);
-      if (!original.exists() && is_wanted) require_never_there(path / name, real);
+      if (!original.exists() && (is_wanted || visibility_.could_name(real)))
+        require_never_there(path / name, real);
       if (!original.exists() || original.change == Change::kAdded) continue;
       const Sight sight = visibility_.sight(real, original.status);
       if (sight == Sight::kListed) names.emplace(name, kind_of(original.status));
       if (sight != Sight::kListed && is_wanted) require_hidden_at_launch(path / name, real);
+      if (is_passage && visibility_.is_neighbour(real, original.status, sight)) {
+        unshown.emplace(name, S_ISREG(original.status.st_mode) ? EntryKind::kFile : kind_of(original.status));
+        has_program |= sight == Sight::kReachable && S_ISREG(original.status.st_mode);
+        continue;
+      }
       is_cut |= sight == Sight::kWithheld;
       lacks_folder |= is_passage && sight == Sight::kReachable && S_ISDIR(original.status.st_mode);
-      lacks_data |= is_passage && visibility_.is_missed_unlisted(real, original.status, sight);
     } catch (const DeadMount&) {  // that is for a guest that goes into it
       if (!found.folders.contains(name)) throw;
-      if (is_passage ? visibility_.is_asked_for(folder / name) : visibility_.could_list(folder / name))
-        names.emplace(name, EntryKind::kFolder);
+      if (is_wanted || visibility_.could_name(real))
+        (is_wanted ? names : unshown).emplace(name, EntryKind::kFolder);
     }
+  }
+  if (names.empty() && !has_program && !unshown.empty()) return {.mark = contract::kWithheldDataMark};
+  if (visibility_.may_hold_neighbours(folder)) require_unchanged();
+  names.merge(unshown);
   Listing listing;
-  if (is_cut || lacks_data || (lacks_folder && names.empty() && !visibility_.is_under_hide(folder)))
-    listing.mark = is_passage ? withheld_mark(lacks_data) : kPartialMark;
+  if (is_cut || (lacks_folder && names.empty() && !visibility_.is_under_hide(folder)))
+    listing.mark = is_passage ? contract::kWithheldMark : kPartialMark;
   for (const auto& [name, kind] : names) listing.bytes += static_cast<char>(kind) + name + '\0';
   return listing;
 }

@@ -95,12 +95,16 @@ class Pinner {
   std::vector<std::string> commands_in(ByteView text);
   void pin_commands(uint64_t bytes_max, std::vector<std::string>& failures);
   void pin_listings();
+  void pin_listings_beside_python();
   void pin_program(const std::string& path, const std::vector<std::string>& library_folders);
   void survey_below(const Path& top, std::vector<Path>& listed);
   void pin_unlisted(const Path& real);
   void hash_contents(const std::vector<Path>& paths);
   void survey_ways();
+  void survey_neighbours(const Path& folder);
+  void survey_surroundings();
   void survey_software();
+  std::vector<Path> named_software();
   bool may_load_more() const;
   bool may_run_python() const;
   static std::map<Path, SoftwareNotes::Entries> late_software(bool with_python);

@@ -75,6 +75,9 @@ void Pinner::pin_launch_files() {
   }
   hash_contents(seen);
   survey_ways();
+  for (const Path& folder : visibility_.naming_passages()) survey_neighbours(folder);
+  if (earlier_.empty()) pin_listings_beside_python();
+  if (policy_.bundled.size() < policy_.programs.size()) survey_surroundings();
   survey_software();
   for (const char* folder : kPackageFolders) survey_packages(folder);
   for (const Path& folder : visibility_.installed()) survey_packages(folder);
@@ -203,6 +206,65 @@ void Pinner::survey_ways() {
   }
   for (const Path& folder : folders) {
     if (!Visibility::is_private(folder)) as_precaution([&] { originals_.names(folder); });
+  }
+}
+
+// A listing then holds them as they are now, and a change to the folder's other entries does not matter.
+void Pinner::survey_neighbours(const Path& folder) {
+  if (!originals_.is_to_survey(folder / ".")) return;
+  const Mounts mounts;
+  as_precaution([&] {
+    for (size_t count = 0; const std::string& name : originals_.names(folder).names) {
+      if (++count > kSurveyedEntriesMax) return;
+      const Path path = folder / name;
+      if (visibility_.is_asked_for(path) || mounts.is_point(path)) continue;
+      const struct stat& status = originals_.entry(path).status;
+      if (S_ISREG(status.st_mode) ? !visibility_.could_name(path)  // which spares reading it
+                                  : !visibility_.is_neighbour(path, status, visibility_.sight(path, status)))
+        originals_.note_unlisted(path);
+    }
+  });
+}
+
+// Python lists its script's folder at every start.
+void Pinner::pin_listings_beside_python() {
+  const Mounts mounts;
+  const std::set<Path> passages = visibility_.naming_passages();
+  for (const Path program : programs_) {
+    const Path folder = program.parent_path();
+    if (program.extension() != ".py" || !passages.contains(folder) || mounts.holds_silent(folder)) continue;
+    as_precaution([&] {
+      if (mode_for_copy(entry(folder)) == mode_for_copy(entry(std::string(kWorkingFolder)))) content(folder);
+    });
+  }
+}
+
+// Once a folder has changed, only the names that it had can vouch for a miss there. The nearest come first.
+void Pinner::survey_surroundings() {
+  const Path top = visibility_.experiment_folder().parent_path();
+  if (!visibility_.may_hold_neighbours(top) || !originals_.is_to_survey(top / "..")) return;
+  const Mounts mounts;
+  std::deque<Path> folders = {top};
+  for (size_t count = 0; count < kSurveyedEntriesMax && !folders.empty(); folders.pop_front()) {
+    as_precaution([&, &folder = folders.front()] {
+      const struct stat& status = originals_.entry(folder).status;
+      if (status.st_size > kSurveyedFileBytesMax ||
+          (folder != top && !visibility_.is_neighbour(folder, status, visibility_.sight(folder, status))))
+        return;
+      const Originals::Names& found = originals_.names(folder);
+      count += found.names.size();
+      for (const std::string& name : found.names) {
+        // Judging every file took 0.2 s. Those that come and go, and that no listing holds, begin so.
+        if (!found.folders.contains(name) && name[0] != '.' && name[0] != '#') continue;
+        const Path path = folder / name;
+        if (mounts.is_point(path) || visibility_.is_asked_for(path)) continue;
+        if (!visibility_.could_name(path)) {
+          if (originals_.entry(path).exists()) originals_.note_unlisted(path);
+        } else if (found.folders.contains(name)) {
+          folders.push_back(path);
+        }
+      }
+    });
   }
 }
 

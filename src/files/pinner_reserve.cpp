@@ -115,6 +115,11 @@ std::vector<std::string> Pinner::pin_reserve(const std::vector<Path>& ways, uint
     try_to_pin(failures, [&, &pin = *file] { pin_program(pin.path, {}); });
   }
   try_to_pin(failures, [&] { pin_commands(bytes_max, failures); });
+  if (may_run_python()) {  // which lists the folders of its module path
+    for (const Path& folder : visibility_.naming_passages()) {
+      if (!mounts.holds_silent(folder)) folders.push_back(folder);
+    }
+  }
   // Last, since today's listing must not vouch for a miss.
   for (const std::string& folder : folders) try_to_pin(failures, [&] { content(folder); });
   if (may_load_more()) {

@@ -81,8 +81,37 @@ std::map<Path, SoftwareNotes::Entries> Pinner::late_software(bool with_python) {
   return found;
 }
 
+// The system's files that the user's pinned texts name in full, in any folder, and the links on the way.
+std::vector<Path> Pinner::named_software() {
+  std::set<Path> named;
+  for (const auto& [path, pin] : contents_) {
+    if (!is_file(pin) || is_software(real_path(path)) || pin.size > kLaunchScriptBytesMax) continue;
+    const Bytes text = blobs_.read(pin.blob).value_or("");
+    if (text.find('\0') != text.npos) continue;
+    for (const std::string& word : paths_in(text)) {
+      if (named.size() < kSoftwareEntriesMax && word.starts_with('/') &&
+          is_software(Path(word).lexically_normal()))
+        named.insert(word);
+    }
+  }
+  const Mounts mounts;
+  std::vector<Path> steps;
+  for (const Path& path : named) try {
+      Path at = "/";
+      for (const Path& part : path.relative_path().lexically_normal()) {
+        if (mounts.is_silent(at /= part) || !originals_.entry(at).exists()) break;
+        steps.push_back(at);
+        steps.push_back(at = canonical(at));
+      }
+    } catch (const std::runtime_error&) {  // then nothing vouches for it
+    }
+  std::erase_if(steps, [](const Path& step) { return !is_software(step); });
+  return steps;
+}
+
 // A sweep's runs share their launch.
 void Pinner::survey_software() {
+  hash_contents(named_software());
   if (!may_load_more()) return;
   const bool with_python = may_run_python();
   if (originals_.is_to_survey(with_python ? "software and Python" : "software"))

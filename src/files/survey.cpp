@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "files/visibility.hpp"
+
 namespace slowlight {
 namespace {
 
@@ -203,6 +205,8 @@ Change Survey::change_of(const Path& path, const struct stat& status) const {
     return software_.has_same_content(path, status) ? Change::kNone : Change::kElsewhere;
   if (is_folder) {
     if (is_same_folder(path, status)) return Change::kNone;
+    // What it holds is judged by itself there.
+    if (is_software(path) && is_foreign(path, path)) return Change::kNone;
     return stamp != nullptr ? Change::kChanged : Change::kUnsure;
   }
   // A file server whose clock runs ahead dates a recent edit after the launch.

@@ -218,6 +218,14 @@ std::set<std::string> Visibility::offered_in(const Path& folder) const {
   return names;
 }
 
+std::set<Path> Visibility::naming_passages() const {
+  std::set<Path> folders;
+  for (const Path& place : places()) {
+    if (is_asked_for(place) && may_hold_neighbours(place.parent_path())) folders.insert(place.parent_path());
+  }
+  return folders;
+}
+
 // A project may lie in /var/lib/NAME, say.
 bool Visibility::is_machines_state(const Path& path) const {
   if (!is_within(path, "/var") || is_offered(path)) return false;
@@ -248,9 +256,17 @@ bool Visibility::is_users(const Path& path, mode_t mode) const {
          std::ranges::none_of(installed_, is_around);
 }
 
-bool Visibility::is_missed_unlisted(const Path& path, const struct stat& status, Sight sight) const {
-  return (sight == Sight::kWithheld || sight == Sight::kReachable) && !is_asked_for(path) &&
-         could_list(path) && could_withhold(path) && !is_under_hide(path.parent_path()) &&
+bool Visibility::may_hold_neighbours(const Path& folder) const {
+  return is_passage(folder) && !is_under_hide(folder) && is_users(folder / "any", S_IROTH);
+}
+
+bool Visibility::could_name(const Path& path) const {
+  return may_hold_neighbours(path.parent_path()) && !is_asked_for(path) && could_list(path) &&
+         could_withhold(path);
+}
+
+bool Visibility::is_neighbour(const Path& path, const struct stat& status, Sight sight) const {
+  return (sight == Sight::kWithheld || sight == Sight::kReachable) && could_name(path) &&
          is_users(path, status.st_mode) && !is_secret(path, status);
 }
 

@@ -1,7 +1,7 @@
 // Applies a FilePolicy to one entry of the launching machine's file system at a time.
 //
 // Guests may read the experiment's folder, what it shows, the files that arguments name, and the system's
-// software. Elsewhere folders are passages: they lead to programs and libraries, and list nothing else. That
+// software. Elsewhere folders are passages: they lead to programs and libraries, and give no other file. That
 // lets a build tree or an RPATH work without being declared, while a home folder's documents and keys stay
 // out of every worker's reach.
 #pragma once
@@ -21,7 +21,7 @@ namespace slowlight {
 enum class Sight {
   kHidden,     // this run's own files, the machine's own state, or what `hide` names
   kWithheld,   // `show` could name it, so a guest that misses it is stopped or reported
-  kReachable,  // found by name, but left out of listings
+  kReachable,  // found by name, but listed only as a neighbour
   kListed,
 };
 
@@ -79,9 +79,14 @@ class Visibility {
   // neither where each host has its own, nor in a program's installation.
   bool is_users(const Path& path, mode_t mode) const;
 
-  // Whether a passage's listing lacks this entry, though it is the user's and none of those that are hidden
-  // even in a shown folder.
-  bool is_missed_unlisted(const Path& path, const struct stat& status, Sight sight) const;
+  // A *neighbour* is the user's entry in a passage, which nothing asks for, and which a shown folder would
+  // list. No listing passes over one. The last two go by names alone.
+  bool is_neighbour(const Path& path, const struct stat& status, Sight sight) const;
+  bool could_name(const Path& path) const;
+  bool may_hold_neighbours(const Path& folder) const;
+
+  // The passages that hold something that is asked for. They list their neighbours.
+  std::set<Path> naming_passages() const;
 
   // The mode that guests see, if it is data that not all may read. Else 0.
   uint32_t private_mode(const Path& path, const struct stat& status) const;

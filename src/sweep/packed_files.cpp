@@ -72,8 +72,11 @@ bool has_own_headers(const StoredInputs& run, const Path& file) {
 std::set<Path> searched_by_python(const Pins& pins) {
   std::set<Path> folders;
   for (const Pin& pin : pins) {
-    if (is_file(pin) && pin.path.ends_with(".py"))
-      folders.insert({kWorkingFolder, Path(pin.path).parent_path()});
+    if (!is_file(pin) || !pin.path.ends_with(".py")) continue;
+    const Path folder = Path(pin.path).parent_path();
+    folders.insert({kWorkingFolder, folder});
+    if (pin.path.ends_with("/__init__.py") && !is_within(folder, kWorkingFolder))
+      folders.insert(folder.parent_path());
   }
   return folders;
 }
@@ -170,6 +173,7 @@ Path PackedFiles::write(const Path& root) {
     for (const Path& name : {path, file.target}) refuse_users_name(name);
     create_directories(file.pin.kind == EntryKind::kFolder ? folders.emplace_back(place)
                                                            : place.parent_path());
+    if (file.known == Known::kName && !file.copy.empty()) close_like(file.copy, root);
     if (file.pin.kind == EntryKind::kLink || file.pin.kind == EntryKind::kFolder) continue;
     const Bytes bytes = bytes_of(file);
     if (file.known >= Known::kText) close_like(file.copy, root);
@@ -362,15 +366,16 @@ void PackedFiles::add_pin(const StoredInputs& run, const Pin& pin) {
 
 void PackedFiles::add_listed(const StoredInputs& run, const Pin& listing) {
   const Path folder = real_path(listing);
-  if (!belongs(run, listing) ||
-      !(is_within(folder, folder_) || is_within_any(folder, run.inputs.experiment.show)))
-    return;
-  const Bytes names = bytes_of({.copy = run.blob_folder / listing.blob.name().data(), .pin = listing});
+  if (!belongs(run, listing) || Visibility::is_private(folder)) return;
+  const Path copy = run.blob_folder / listing.blob.name().data();
+  const Bytes names = bytes_of({.copy = copy, .pin = listing});
+  const bool is_shown = is_within(folder, folder_) || is_within_any(folder, run.inputs.experiment.show);
   contract::for_each_listed(names, [&](EntryKind kind, ByteView name) {
     if (is_within(folder_, folder / name)) return;
     const Path place = packed_name(folder / name);
     const Path target = kind == EntryKind::kLink ? place.parent_path() / kUnfollowedTarget : "";
-    keep(place, {.known = Known::kName, .pin = {.kind = kind}, .target = target});
+    keep(place,
+         {.known = Known::kName, .copy = is_shown ? Path() : copy, .pin = {.kind = kind}, .target = target});
   });
 }
 

@@ -33,7 +33,7 @@ class PackedFiles {
 
   struct File {
     Known known = Known::kAll;
-    Path copy;  // in a run's folder
+    Path copy;  // in a run's folder. For a neighbour's name, of the listing that has it.
     Pin pin;
     Bytes text;               // as a setting read it
     Path target;              // of a link: as it is packed, or the absolute path of some software
@@ -66,6 +66,7 @@ class PackedFiles {
   // `use` is kUsedInFull or kUsedOnWayDown.
   static std::vector<Path> recorded(const StoredInputs& run, std::string_view use);
   std::vector<Path> led_to_by(const StoredInputs& run, const Pin& pin) const;
+  void refuse_written_paths(const StoredInputs& run, const std::vector<Path>& told) const;
   void refuse_fixed_paths(const StoredInputs& run, std::vector<Path> told) const;
 
   Path folder_;

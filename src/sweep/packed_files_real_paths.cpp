@@ -1,5 +1,5 @@
-// What PackedFiles makes of the real paths that settings give and guests used. The pins record the latter, so
-// no text is searched.
+// What PackedFiles makes of the real paths that settings give and guests used. The pins record the latter,
+// but not where guests got them from.
 #include <sstream>
 
 #include "experiment/input_files.hpp"
@@ -14,6 +14,38 @@ namespace {
 
 // A variable such as PATH or LD_LIBRARY_PATH lists several.
 bool is_list_of_paths(const Document& setting) { return setting.key.ends_with("PATH"); }
+
+// The parts of a file from which a program may take a path. Debugging information is none, and Python puts
+// today's paths for those in a compiled module, and ignores the command that made its environment.
+std::vector<ByteView> texts_in(const Path& file, ByteView bytes) {
+  if (file.extension() == ".pyc" || file.filename() == "pyvenv.cfg") return {};
+  const ElfFile elf(bytes);
+  if (elf.segments().empty()) return {bytes};
+  std::vector<ByteView> texts;
+  for (const Elf64_Phdr& segment : elf.segments()) {
+    if (segment.p_type == PT_LOAD) texts.push_back(elf.content(segment));
+  }
+  return texts;
+}
+
+// Whether `text` has `top`, or a path below it, that leads to one of `used`. What follows may be computed.
+bool leads_from(ByteView text, const std::string& top, const std::vector<Path>& used) {
+  const auto is_of_path = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c >= 0x80 || c == '_' || c == '.' || c == '/' || c == '-';
+  };
+  for (size_t at = 0; (at = text.find(top, at)) != text.npos; at += top.size()) {
+    const std::string_view before = text.substr(0, at);
+    if (before.ends_with('.') || (at > 0 && std::isalnum(static_cast<unsigned char>(before.back()))))
+      continue;
+    const std::string written(text.begin() + at,
+                              std::find_if_not(text.begin() + at + top.size(), text.end(), is_of_path));
+    const std::string start = Path(written).lexically_normal();
+    if (is_within(written, top) &&
+        std::ranges::any_of(used, [&](const Path& path) { return (path / "").native().starts_with(start); }))
+      return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -91,8 +123,30 @@ std::vector<Path> PackedFiles::led_to_by(const StoredInputs& run, const Pin& pin
   return folders;
 }
 
+// Guests may have got a path from a file, though the settings give it too.
+void PackedFiles::refuse_written_paths(const StoredInputs& run, const std::vector<Path>& told) const {
+  std::vector<Path> used = recorded(run, contract::kUsedInFull);
+  std::erase_if(used, [&](const Path& path) { return is_installed(path) || is_readers(run, path); });
+  std::set<Path> tops(told.begin(), told.end());
+  std::erase_if(tops, [&](const Path& top) { return !leads_to_any(top, used); });
+  for (const Pin& pin : tops.empty() ? Pins() : run.asked) {
+    if (!is_file(pin) || !pin.blob || !belongs(run, pin)) continue;
+    const Bytes bytes = bytes_of({.copy = run.blob_folder / pin.blob.name().data(), .pin = pin});
+    for (const ByteView text : texts_in(pin.path, bytes)) {
+      for (const Path& top : tops) {
+        if (!leads_from(text, top, used)) continue;
+        throw InputError(
+            "{} has the absolute path {} in it, by which the pack's copy would not be found. Take that from "
+            "an argument or a variable, or link with -rpath '$ORIGIN/...', and sweep again.",
+            real_path(pin).string(), top.string());
+      }
+    }
+  }
+}
+
 // A path inside a file stays, while what it names moves. `told` are those that the pack's settings replace.
 void PackedFiles::refuse_fixed_paths(const StoredInputs& run, std::vector<Path> told) const {
+  const std::vector<Path> given = told;
   std::set<const Pin*> followed;
   for (size_t known = SIZE_MAX; std::exchange(known, told.size()) != told.size();) {
     for (const Pin& pin : run.asked) {
@@ -121,6 +175,7 @@ void PackedFiles::refuse_fixed_paths(const StoredInputs& run, std::vector<Path> 
         "path or {{folder}}, or link with -rpath '$ORIGIN/...', and sweep again.",
         path.string());
   }
+  refuse_written_paths(run, given);
 }
 
 }  // namespace slowlight

@@ -33,10 +33,12 @@ TEST_F(Visibility, the_token_file_is_hidden_under_every_name) {
 TEST_F(Visibility, elsewhere_only_programs_and_libraries_can_be_read) {
   write("build/notes.txt", "private");
   fs::copy_file("/bin/true", root / "build/tool");
+  write("papers/draft.tex", "");
   launch();
   EXPECT_EQ(read(root / "build/tool"), read_file("/bin/true"));
   EXPECT_EQ(read(root / "build/notes.txt"), std::nullopt);
-  EXPECT_THAT(list(root / "build"), ElementsAre());
+  EXPECT_THAT(list(root / "build"), ElementsAre("notes.txt", "tool"));
+  EXPECT_THAT(list(root / "papers"), ElementsAre());
 }
 
 TEST_F(Visibility, an_argument_shows_its_file_but_no_neighbour_or_secret) {
@@ -46,7 +48,7 @@ TEST_F(Visibility, an_argument_shows_its_file_but_no_neighbour_or_secret) {
                   "x > ../data/log"};
   launch();
   EXPECT_EQ(read(root / "data/a b"), "data/a b");
-  EXPECT_THAT(list(root / "data"), ElementsAre("a b", "option"));
+  EXPECT_THAT(list(root / "data"), ElementsAre("a b", "log", "option", "other"));
   for (const char* name : {"data/other", "data/id_rsa", "data/log"}) EXPECT_FALSE(sees(root / name)) << name;
 }
 

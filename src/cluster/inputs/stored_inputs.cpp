@@ -169,7 +169,7 @@ bool carry_private_files(const Path& ledger, RunRecord& run) {
 Pins usable_pins(const History& history, const Path& blob_folder) {
   Pins pins = history.run.pins;
   std::erase_if(pins, [&](const Pin& pin) {
-    const bool is_precaution = pin.blob && pin.path.starts_with(kWorkingFolder);
+    const bool is_precaution = pin.blob && (is_listing(pin) || pin.path.starts_with(kWorkingFolder));
     return is_precaution && access((blob_folder / pin.blob.name().data()).c_str(), R_OK) != 0 &&
            (errno == EACCES || pin.kind == EntryKind::kFolder);
   });
@@ -280,12 +280,11 @@ Pins StoredInputs::pins_under(const FilePolicy& policy, Originals& machine) cons
            !before.is_asked_for(place.parent_path());
   });
   const auto is_hidden_otherwise = [&](const Pin& pin, const Path& real) {
-    const bool is_listing = pin.question == FileQuestion::kContent && pin.kind == EntryKind::kFolder;
     if (is_note(pin) || real.lexically_normal() != real) return false;
     return before.must_be_missed(real) != now.must_be_missed(real) ||
-           (is_listing &&
+           (is_listing(pin) &&
             (before.is_under_hide(real) != now.is_under_hide(real) && !now.is_asked_for(real))) ||
-           (is_listing && std::ranges::count(places, real, &Path::parent_path) > 0);
+           (is_listing(pin) && std::ranges::count(places, real, &Path::parent_path) > 0);
   };
   std::erase_if(held, [&](const Pin& pin) {
     if (pin.size == contract::kStandInSize) return pin.link_target.starts_with('/');  // up to model 5

@@ -84,7 +84,6 @@ long FolderFile::read_entries(GuestPtr<void> guest, size_t bytes) {
     add(".", NodeType::kFolder, node.inode);
     add("..", NodeType::kFolder, node.parent->inode);
     for_each_entry(node, add);
-    if (node.is_data) check_partial_listing(node);
   }
   // Scans from the start, because a guest may have moved the position anywhere.
   size_t start = 0;

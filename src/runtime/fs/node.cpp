@@ -253,11 +253,10 @@ bool Node::find_blob() {
   blob = answer.blob;
   size = answer.size;
   is_made = answer.is_made;
-  // One that holds anything is judged each time that it is read: see check_partial_listing.
   const auto is_file = [](const Node* child) { return child->type == NodeType::kFile; };
   if (answer.link_target.starts_with(kWithheldMark) && builtin == nullptr) {
     is_data = answer.link_target == kWithheldDataMark;
-    report_withheld(size == 0 && std::ranges::none_of(children, is_file));
+    report_withheld(is_data || (size == 0 && std::ranges::none_of(children, is_file)));
   }
   return static_cast<bool>(blob);
 }

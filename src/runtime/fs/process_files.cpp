@@ -134,7 +134,6 @@ void ProcessFiles::fork_from(const ProcessFiles& parent) {
 void ProcessFiles::exec(File& new_program, std::string_view arguments) {
   replace(command_line, arguments);
   replace_program(program, node_of(&new_program));
-  examinations = 0;
 }
 
 void ProcessFiles::exit() {

@@ -25,8 +25,6 @@ struct ProcessFiles {
   uint32_t umask = 022;
   uint32_t program_index = 0;     // as start() was told, here or in an ancestor
   std::string_view command_line;  // as it was at exec, for other processes to read in /proc
-  uint64_t examined_inode = 0;    // of what it last asked the status of by name
-  uint32_t examinations = 0;      // of that in a row: see check_partial_listing
 
   // For the host's program number `index`, from 0: the working folder and the three standard streams.
   void start(uint32_t index);

@@ -24,11 +24,6 @@ long status_of(int fd, GuestString path, int flags, struct stat& status) {
   if (const long error = find_existing(fd, path, flags, place)) return error;
   status = {};
   place.node != nullptr ? place.node->stat(status) : place.file->stat(status);
-  if ((flags & AT_EMPTY_PATH) == 0) {
-    ProcessFiles& files = *current.process->files;
-    files.examinations = files.examined_inode == status.st_ino ? files.examinations + 1 : 1;
-    files.examined_inode = status.st_ino;
-  }
   return 0;
 }
 

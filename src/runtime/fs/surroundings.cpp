@@ -161,14 +161,6 @@ std::string_view as_told(const Node& node, std::string_view path, std::span<char
           .view());
 }
 
-void check_partial_listing(const Node& folder) {
-  constexpr uint32_t kExaminationsOfImport = 3;  // whether it is an archive, whether a folder, and its date
-  ProcessFiles& files = *current.process->files;
-  const bool is_unasked = files.program->name.starts_with("python") && files.examined_inode == folder.inode &&
-                          std::exchange(files.examinations, 0) >= kExaminationsOfImport;
-  if (!is_unasked) fail_for_withheld(folder);
-}
-
 bool is_real_folder(const Node& parent, std::string_view name) {
   std::string_view path = real_path_of(0);
   for (const Node* at = &parent; at != nullptr && strip_name(path, name); name = at->name, at = at->parent) {

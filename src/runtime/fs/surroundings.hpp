@@ -37,10 +37,6 @@ std::string_view as_told(const Node& node, std::string_view path, std::span<char
 // A program would otherwise take its default, and the run complete with another answer than natively.
 [[noreturn]] void fail_for_withheld(const Node& node);
 
-// The running process has listed a folder without some of the user's files. That fails the host, but for the
-// listing that Python makes unasked of each entry of its module path, known by the questions that precede it.
-void check_partial_listing(const Node& folder);
-
 bool is_real_folder(const Node& parent, std::string_view name);
 
 // For a folder in the real one: the same in the working folder, if the host has been there.

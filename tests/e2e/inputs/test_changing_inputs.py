@@ -72,6 +72,24 @@ def test_what_is_added_or_removed_beside_the_inputs_changes_nothing(lab):
     assert output.text(0).split() == "a b c d old b old b none".split()
 
 
+@pytest.mark.parametrize("name, status", [("none", 0), ("a", 1)])
+def test_a_neighbour_that_has_changed_still_vouches_for_a_miss(lab, name, status):
+    output = interrupted(lab, f"sleep 1; test -e ../spare/{name} || echo none")
+    (lab.path / "spare/a").rename(lab.path / "spare/e")
+    slowlight("resume", output.path, *ONE, status=status)
+    assert output.text(0) == ("" if status else "none\n")
+
+
+@pytest.mark.parametrize("removed, status", [(".notes.swp", 0), ("notes", 1)])
+def test_the_neighbours_in_a_listing_are_those_of_the_launch(lab, removed, status):
+    put(lab.path, {"notes": "", ".notes.swp": ""})
+    output = interrupted(lab, "sleep 1; ls -A ..")
+    (lab.path / removed).rename(lab.path / "new")
+    slowlight("resume", output.path, *ONE, status=status)
+    listed = {"notes", "new", "out", ".notes.swp"} & set(output.text(0).split())
+    assert listed == (set() if status else {"notes"})
+
+
 def test_a_folder_of_inputs_that_gains_the_files_of_a_result_stays_visible(lab):
     output = interrupted(lab, "sleep 3; cat ../traces/deep/b")
     put(lab.path / "traces/deep", {"summary.json": "", "epochs.csv": ""})

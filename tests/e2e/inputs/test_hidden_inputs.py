@@ -143,31 +143,33 @@ def test_a_stored_run_with_other_lists_equals_a_fresh_one(lab, seed):
 PYTHON = "#!/usr/bin/python3\n"
 
 
+def beside_a_script(lab, script, other, output, status=0, **lists):
+    file = project(lab.path, "../tools/tool", "../tools/tool", **lists,
+                   files={"tools/tool": script.format(lab.path), f"tools/{other}": "", "tools/.env": ""})
+    (lab.path / "tools/tool").chmod(0o755)
+    return run(file, lab.path / output, status=status)
+
+
+@pytest.mark.parametrize("script", [
+    "#!/bin/sh\necho ../tools/*.part", "#!/bin/sh\nls -A {}/tools",
+    PYTHON + "import os\nprint(*os.listdir('../tools'))",
+    PYTHON + "import pathlib\nprint(*pathlib.Path(__file__).parent.resolve().glob('*.part'))",
+    PYTHON + "import importlib.metadata as m, os\nlist(m.distributions())\nprint(*os.listdir('../tools'))"])
+def test_a_listing_beside_a_script_has_the_names_that_are_not_shown(lab, script):
+    listed = beside_a_script(lab, script, "a.part", "out").text(0)
+    assert "a.part" in listed and ".env" not in listed
+    assert "a.part" not in beside_a_script(lab, script, "a.part", "hidden", hide=[".."]).text(0)
+
+
 @pytest.mark.parametrize("other, script", [
-    ("a.part", "#!/bin/sh\necho ../tools/*.part"), ("a.part", "#!/bin/sh\necho {}/tools/*.part"),
-    ("a/b.part", "#!/bin/sh\necho ../tools/*/b.part"),
-    ("a.part", PYTHON + "import glob\nprint(*glob.glob('../tools/*.part'))"),
-    ("a.part", PYTHON + "import os\nprint(*os.listdir('../tools'))"),
-    ("a.part", PYTHON + "import pathlib\nprint(*pathlib.Path(__file__).parent.glob('*.part'))")])
-def test_a_wildcard_beside_a_script_finds_all_or_stops_the_run(lab, other, script):
-    def launch(output, status, **lists):
-        file = project(lab.path, "../tools/tool", "../tools/tool", **lists,
-                       files={"tools/tool": script.format(lab.path), f"tools/{other}": ""})
-        (lab.path / "tools/tool").chmod(0o755)
-        return run(file, lab.path / output, status=status)
-
-    assert "tools, whose files are not all shown" in launch("stopped", 1).summary["reason"]
-    assert other in launch("shown", 0, show=["../tools"]).text(0)
-    assert other not in launch("hidden", 0, hide=[".."]).text(0)
-
-
-@pytest.mark.parametrize("listing", ["folder.glob('*')", "os.path.isdir(folder) and os.listdir(folder)",
-                                     "folder.exists() and folder.glob('*')"])
-def test_so_does_a_listing_by_python_that_first_asks_for_the_folder(lab, listing):
-    code = f"import os, pathlib\nfolder = pathlib.Path('../data')\nprint(*({listing}))"
-    file = project(lab.path, "/usr/bin/python3 ../tools/main.py", "../tools/main.py", "../data/a",
-                   files={"tools/main.py": code, "data/a": "", "data/b": ""})
-    assert "data, whose files are not all shown" in run(file, lab.path / "out", status=1).summary["reason"]
+    ("a.part", "#!/bin/sh\ncat ../tools/*.part"), ("a/b.part", "#!/bin/sh\necho ../tools/*/b.part"),
+    ("a.part", PYTHON + "import pathlib\n"
+                        "for part in pathlib.Path(__file__).parent.resolve().glob('*.part'): open(part)"),
+    ("fast.py", PYTHON + "try: import fast\nexcept ImportError: pass")])
+def test_going_by_such_a_name_stops_the_run(lab, other, script):
+    stopped = beside_a_script(lab, script, other, "stopped", 1)
+    assert f"tools/{other}, which exists" in stopped.summary["reason"]
+    beside_a_script(lab, script, other, "shown", show=["../tools"])
 
 
 @pytest.mark.parametrize("path", ["..", "../tools:..", "..:../tools/.."])

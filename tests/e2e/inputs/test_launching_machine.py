@@ -26,7 +26,7 @@ def begun(lab, script, start, **files):
     return Output(lab.path / "out")
 
 
-def resume_on(lab, machine, script="cat /opt/tool/version"):
+def resume_on(lab, machine, script="cat /op''t/tool/version"):
     output = begun(lab, script, lambda *words: on(lab, "mount --bind a /opt", *words),
                    **{"a/tool/version": "A", "b/tool/version": "B"})
     return on(lab, machine, "resume", "out", *ONE).wait(PATIENCE_S), output
@@ -176,6 +176,23 @@ def test_a_standby_knows_further_software_by_its_bytes(lab, is_same):
 def test_a_machine_that_nothing_else_names_knows_its_software_by_its_statuses(lab, is_same):
     status, output = resume_on(lab, CLONE if is_same else f"{CLONE} && {OTHER_TAC}", LATE)
     assert (status, output.text(0)) == ((0, "done\n1\n") if is_same else (1, ""))
+
+
+@needs_root
+@pytest.mark.parametrize("machine, seen", [(CLONE, "A"), ("cp -a a twin && mount --bind twin /opt", "A"),
+                                           ("mount --bind b /opt", "")])
+def test_a_system_file_that_a_script_names_is_known_on_any_machine(lab, machine, seen):
+    status, output = resume_on(lab, machine, "cat /opt/tool/version")
+    assert (status, output.text(0)) == (0 if seen else 1, seen)
+
+
+@needs_root
+@pytest.mark.parametrize("script", ["tool.py", "tool"])
+def test_a_standby_without_the_project_lists_what_lies_beside_a_python_script(lab, script):
+    file = project(lab.path / "p", f"/usr/bin/python3 -S ../tools/{script}", f"../tools/{script}", files={
+        f"tools/{script}": "import os\nprint(*os.listdir('../tools'))", "tools/notes": ""})
+    output = take_over(lab, file, lambda *words: on(lab, "mount -t tmpfs none p", *words))
+    assert output.text(0) == f"notes {script}\n"
 
 
 @pytest.mark.parametrize("words", [["./main.py"], ["sh", "job"], ["timeout", 5, "python3", "main.py"]])

@@ -134,3 +134,13 @@ def test_a_pack_misses_its_readers_private_file_as_its_author_did(shared):
     slowlight("pack", shared / "sweep", "-o", shared / "pack")
     (shared / "far/note").touch(0o600)
     assert "have the digests" in slowlight("sweep", shared / "pack", "-o", shared / "again", *ONE).stdout
+
+
+def test_the_neighbours_names_in_a_closed_folder_close_the_results_and_the_pack(shared):
+    for output, script, rights in ("open", "cat $1", 0o005), ("closed", "ls ../data", 0):
+        file = project(shared, script, "../data/a", files={"data/a": "", "data/b": ""})
+        (shared / "data").chmod(0o711)
+        slowlight("sweep", file, "--vary", "seed=1", "-o", shared / output, *ONE)
+        assert (shared / output).stat().st_mode & 0o007 == rights
+    slowlight("pack", shared / "closed", "-o", shared / "pack")
+    assert (shared / "pack").stat().st_mode & 0o007 == 0

@@ -122,6 +122,19 @@ def test_so_is_a_plugins_and_a_default_value(lab, script):
     assert f"{folder}/lib/libf.so" in slowlight("pack", "out", "-o", "pack", cwd=lab.path, status=2).stderr
 
 
+@pytest.mark.parametrize("script, is_refused", [("cat {}/lab/conf", True), ("at={}/lab; cat $at/conf", True),
+                                                ("cat $LAB/conf  # and not {}/lab/other", False)])
+def test_so_is_one_below_a_folder_that_a_setting_gives(lab, script, is_refused):
+    root = lab.path / "project"
+    file = project(root, script.format(root), files={"lab/conf": "64"}, show=[f"{root}/lab"],
+                   programs=[program(0, "sh", "job", env={"LAB": f"{root}/lab"})])
+    if not is_refused:
+        assert_a_clone_runs_alike(lab, file)
+        return
+    slowlight("sweep", file, "--vary", "seed=1", "-o", lab.path / "out", *ONE)
+    assert "job has the absolute" in slowlight("pack", "out", "-o", "pack", cwd=lab.path, status=2).stderr
+
+
 def test_one_in_a_comment_is_not(lab):
     file = project(lab.path / "project", f"#!/bin/sh\n# usage: {lab.path}/project/exp/job\necho hi",
                    programs=[program(0, "./job")])
@@ -211,3 +224,10 @@ def test_a_pack_holds_no_kernel(lab):
         slowlight("sweep", file, "--vary", "seed=1", "-o", lab.path / "out", *ONE)
         slowlight("pack", "out", "-o", "pack", cwd=lab.path)
     assert not list((lab.path / "pack").rglob("vmlinux"))
+
+
+def test_the_neighbours_that_a_run_listed_become_stand_ins(lab):
+    file = project(lab.path / "project", "ls ../data", "../data/a", files={"data/a": "", "data/b": "secret"})
+    assert_a_clone_runs_alike(lab, file)
+    assert (lab.path / "again/seed=1/hosts/h0/stdout").read_text() == "a\nb\n"
+    assert [path.read_text() for path in (lab.path / "pack").rglob("b")] == [""]
