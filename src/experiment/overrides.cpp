@@ -42,6 +42,12 @@ bool gives(const std::string& assignment, std::span<const std::string_view> keys
 
 }  // namespace
 
+bool keys_overlap(std::string_view first, std::string_view second) {
+  const auto left = split(key_of(first), ".[]"), right = split(key_of(second), ".[]");
+  const auto [rest_of_left, rest_of_right] = std::ranges::mismatch(left, right);
+  return rest_of_left == left.end() || rest_of_right == right.end();
+}
+
 void refuse_overlaps(const std::vector<std::string>& assignments, size_t varied) {
   for (size_t later = 0; later < assignments.size(); ++later) {
     const auto second = split(key_of(assignments[later]), ".[]");

@@ -2,9 +2,13 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace slowlight {
+
+// Whether they are for one key, however it is spelt, or one is for a section that holds the other's.
+bool keys_overlap(std::string_view first, std::string_view second);
 
 // Throws InputError if one would be replaced by a later one for a section that holds its key. From `varied`
 // on they label a sweep's rows, so no later one may replace a part of them either.

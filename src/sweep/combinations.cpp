@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "base/trim.hpp"
 #include "cluster/store/stored.hpp"
 #include "experiment/document.hpp"
 #include "experiment/overrides.hpp"
@@ -40,7 +41,9 @@ std::vector<std::string> with_ranges(const std::vector<std::string>& values) {
   return all;
 }
 
-std::string key_of(const std::string& assignment) { return assignment.substr(0, assignment.find('=')); }
+std::string key_of(const std::string& assignment) {
+  return std::string(trim(assignment.substr(0, assignment.find('='))));
+}
 
 std::vector<std::string> varied_values(const std::string& key, const std::vector<std::string>& given) {
   std::vector<std::string> values = with_ranges(given);
@@ -67,6 +70,7 @@ std::vector<std::string> split_values(const std::string& assignment) {
     if (quote == 0) depth += (c == '[' || c == '{') - (c == ']' || c == '}');
     values.back() += c;
   }
+  for (std::string& value : values) value = std::string(trim(value));
   return varied_values(key_of(assignment), values);
 }
 

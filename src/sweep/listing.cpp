@@ -112,8 +112,9 @@ std::map<std::string, std::map<std::string, std::string>> figures_of_sweep(const
     const bool has_group = kind + 1 < row.size() && !row[kind].empty();
     const std::string group = has_group ? fmt::format(" ({} {})", row[kind], row[kind + 1]) : "";
     for (size_t column = digest + 1; column < std::min(row.size(), header.size()); ++column) {
-      if (!row[column].empty() && is_derived(header[column]))
-        figures[row[0]][header[column] + (column > kind ? group : "")] = row[column];
+      if (!is_derived(header[column])) continue;
+      std::string& figure = figures[row[0]][header[column] + (column > kind ? group : "")];
+      if (!row[column].empty()) figure = row[column];
     }
   }
   return figures;

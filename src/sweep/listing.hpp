@@ -31,7 +31,7 @@ struct ListedRun {
 // In the table's order. Those that have not begun have no folder.
 std::vector<ListedRun> table_of_sweep(const Path& folder);
 
-// Each run's cells that are not empty and do not depend on the machine, by column, class and size.
+// Each run's cells that do not depend on the machine, by column, class and size.
 std::map<std::string, std::map<std::string, std::string>> figures_of_sweep(const Path& folder);
 
 // Only their names.

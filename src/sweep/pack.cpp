@@ -92,8 +92,10 @@ class Pack {
   // It is tied to its place, and its hash says nothing of it.
   static bool is_of_environment(const StoredInputs& run, const Path& program) {
     const Path settings = program.parent_path().parent_path() / "pyvenv.cfg";
-    return std::ranges::any_of(run.asked,
-                               [&](const Pin& pin) { return is_file(pin) && pin.path == settings; });
+    const Path working = kWorkingFolder / settings.lexically_relative(run.inputs.experiment.folder);
+    return std::ranges::any_of(run.asked, [&](const Pin& pin) {
+      return is_file(pin) && (pin.path == settings || pin.path == working);
+    });
   }
 
   static void give_by_path(const ProgramSettings& program, Document& run) {

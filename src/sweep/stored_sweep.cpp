@@ -1,6 +1,7 @@
 #include "sweep/stored_sweep.hpp"
 
 #include "base/error.hpp"
+#include "experiment/overrides.hpp"
 
 namespace slowlight {
 
@@ -19,9 +20,8 @@ StoredSweep::StoredSweep(const Path& folder) : folder_(holds_sweep(folder) ? fol
 Combinations StoredSweep::combinations(const std::vector<std::string>& overrides) const {
   Combinations all{.overrides = overrides, .keys = keys_of_sweep(folder_), .count = runs_.size()};
   for (const std::string& each : overrides) {
-    const std::string set = each.substr(0, each.find('=')) + '.';
     for (const std::string& key : all.keys) {
-      if (!set.starts_with(key + '.') && !(key + '.').starts_with(set)) continue;
+      if (!keys_overlap(each, key)) continue;
       throw InputError("--set {}: each run keeps `{}` as it was, since the sweep varied that.", each, key);
     }
   }
@@ -43,9 +43,11 @@ bool StoredSweep::compare_with(const Path& output) const {
     // A digest leaves out what a model derives, such as the ideal times.
     for (const auto& [name, value] : old_figures[then.name]) {
       const auto today = new_figures[now.name].find(name);
-      if (then.digest != now.digest || today == new_figures[now.name].end() || today->second == value)
+      if (then.digest != now.digest || value.empty() || today == new_figures[now.name].end() ||
+          today->second == value)
         continue;
-      fmt::print("{} differs: its {} was {}, and is now {}\n", now.name, name, value, today->second);
+      fmt::print("{} differs: its {} was {}, and is now {}\n", now.name, name, value,
+                 today->second.empty() ? "unknown" : today->second);
       ++different;
       break;
     }

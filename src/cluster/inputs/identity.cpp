@@ -22,6 +22,12 @@ const std::string kEntry = "entry ";
 const std::string kContent = "content ";
 const std::string kPlace = "place ";
 constexpr uint32_t kLastModelWithoutPlaces = 5;  // but those behind links
+constexpr uint32_t kLastModelWithOwnFolders = 14;
+
+// Each host has its own, so no guest asks about the launching machine's. They are pinned on the way to a
+// file.
+constexpr const char* kHostsFolders[] = {"/dev", "/dev/shm", "/etc",     "/run",
+                                         "/tmp", "/var",     "/var/log", "/var/tmp"};
 
 std::string hash_of(ByteView bytes) { return blob_id(bytes).name().data(); }
 
@@ -52,6 +58,10 @@ class Places {
   Places(const Experiment& experiment, uint32_t model) : folder_(experiment.folder) {
     for (size_t index = 0; index < experiment.programs.size(); ++index) {
       const ProgramSettings& program = experiment.programs[index];
+      if (moves_with_project(program.own_folder)) {
+        within_[fmt::format("programs.{}", index)] = Path(program.executable).lexically_relative(folder_);
+        continue;
+      }
       if (program.argv.at(0).find('/') == std::string::npos) {
         found_.emplace_back(fmt::format("programs.{}", index), program.executable);
         if (model > kLastModelWithoutPlaces && !program.is_bundled) told_.insert(program.executable);
@@ -92,6 +102,7 @@ class Places {
 
   // A program's place counts if it is told that, or lies behind a link and so is read under another path.
   void add_places(const Pin& pin, std::map<std::string, std::string>& read) const {
+    for (const auto& [name, path] : within_) read.emplace(kPlace + name, percent_escaped(path));
     for (const auto& [name, path] : found_) {
       if ((pin.path == path && told_.contains(path)) ||
           (pin.kind == EntryKind::kLink && is_below(path + '/', pin.path)))
@@ -100,6 +111,7 @@ class Places {
   }
 
   std::string path_of(const std::string& name, const Path& folder) const {
+    if (within_.contains(name)) return within_.at(name);
     if (const auto found = std::ranges::find(found_, name, &Found::first); found != found_.end())
       return found->second;
     for (const auto& [start, searched] : searched_) {
@@ -115,8 +127,9 @@ class Places {
 
   std::string folder_;
   std::vector<Found> found_;
-  std::vector<Found> searched_;  // the folders of those, where they are on the guests' PATH
-  std::set<std::string> told_;   // the paths of those that know where they lie
+  std::vector<Found> searched_;                // the folders of those, where they are on the guests' PATH
+  std::set<std::string> told_;                 // the paths of those that know where they lie
+  std::map<std::string, std::string> within_;  // those that were found in the folder, by their way from it
   bool went_up_ = false;
 };
 
@@ -182,6 +195,9 @@ Identity Identity::of(const RunInputs& inputs, const History& history, const Ide
   const Pins pins = pins_read(inputs, history, places);
   for (const Pin& pin : pins) places.note(pin);
   for (const Pin& pin : pins) {
+    if (model > kLastModelWithOwnFolders && pin.question == FileQuestion::kEntry &&
+        std::ranges::count(kHostsFolders, pin.path) > 0)
+      continue;
     places.add_places(pin, identity.read);
     if (const auto name = places.name_of(pin))
       identity.read.emplace(

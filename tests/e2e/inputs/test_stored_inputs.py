@@ -43,8 +43,7 @@ def test_what_was_withheld_can_be_named_or_shown(lab):
                    files={"data/a": "text ", "data/b": ""})
     first = run(file, lab.path / "first", status=1)
     assert "looked for ../data/a" in first.summary["reason"]
-    named = again(lab, first, "--set", "vars.word=../data/a", status=1)
-    assert named.text(0) == "text " and "listed ../data" in named.summary["reason"]
+    assert again(lab, first, "--set", "vars.word=../data/a").text(0) == "text a\nb\n"
     assert again(lab, first, "--set", "show=[../data]").text(0) == "text a\nb\n"
 
 
@@ -164,3 +163,22 @@ def test_a_resumed_run_names_what_it_takes_from_this_machine(lab):
                         "-o", lab.path / "out", *ONE, *OFTEN), lab.path / "out")
     resumed = slowlight("resume", lab.path / "out", *ONE).stderr
     assert f"has no copy of {lab.path}/data/b" in resumed + (lab.path / "process0.log").read_text()
+
+
+def test_a_carriage_return_is_stored_in_the_name_of_a_variable(lab):
+    first = run(project(lab.path, "", programs=[program(0, "env", env={"A\rB": 1})]), lab.path / "first")
+    assert again(lab, first, "--set", "seed=2").text(0) == first.text(0)
+
+
+def test_a_run_that_wrote_in_its_own_folders_keeps_its_identity(lab):
+    file = project(lab.path, "for at in /run /var/tmp /dev/shm; do echo >$at/a; done")
+    first = run(file, lab.path / "first")
+    assert again(lab, first).summary["identity"] == first.summary["identity"]
+
+
+def test_a_variant_that_is_laid_over_a_stored_file_is_not_passed_off_for_another(lab):
+    file = project(lab.path, "echo $1", "{word}", vars={"word": 1}, variants={"a": {"vars": {"word": 2}}})
+    first = run(file, lab.path / "first", "--set", "variant=a")
+    assert again(lab, first, "--set", "variant=a").text(0) == "2\n"
+    for change in "variant=null", "variants.a={seed: 2}", "variants.a.seed=2":
+        assert "laid over it already" in again(lab, first, "--set", change, status=2).process.stderr

@@ -8,7 +8,7 @@ dilation: 1
 topology: {fat_tree: {racks_per_pod: 2, hosts_per_rack: 1}}
 programs: [{run: [./s.sh]}]
 END
-printf '#!/bin/sh\nsleep 3\ncat /usr/share/common-licenses/BSD >/dev/null && echo done\n' >x/s.sh && chmod +x x/s.sh
+printf '#!/bin/sh\nsleep 3\nat=/usr/share; cat $at/common-licenses/BSD >/dev/null && echo done\n' >x/s.sh && chmod +x x/s.sh
 start head "$S" run x/e.yaml -o out --threads 1 --epoch 100ms
 await has_commits out 3 && signal INT head && [ "$(field out status)" != complete ] || unfit "the run was not stopped"
 mv out first && cp -a first out || exit 2
