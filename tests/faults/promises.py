@@ -205,11 +205,8 @@ def without_the_sequel(timeline, outage):
     given_up = min([each["wall"] for each in sequel] + recovering, default=0)
     if given_up < outage["may_be_given_up"]:
         return timeline.clocks, timeline.statuses
-    statuses = [each for each in timeline.statuses if each["answered"] < given_up]
-    if outage.get("sat_out"):  # then the same incarnation goes on, some time after the last of those
-        frozen_to = max(outage["may_be_given_up"], *(each["asked"] for each in statuses))
-        return [each for each in timeline.clocks if each["wall"] <= frozen_to], statuses
-    return [each for each in timeline.clocks if each["incarnation"] in known], statuses
+    return ([each for each in timeline.clocks if each["incarnation"] in known],
+            [each for each in timeline.statuses if each["answered"] < given_up])
 
 
 def time_freezes_in_an_outage(timeline):

@@ -2,6 +2,7 @@
 
 With `networked`, which needs root, each has a network namespace of its own, so that its link can be cut.
 """
+import contextlib
 import json
 import os
 import secrets
@@ -59,7 +60,7 @@ class Stage:
         self.was_filtered = False
         self.rhythm = BRISK
         self.wrapper = ()  # a command that starts the workers and the coordinator
-        self.silenced = ()  # the machines that were last paused or cut off
+        self.silenced, self.silenced_at = (), 0  # the machines that were last paused or cut off, and when
         self.struck_ns = 0  # the clock in the last outage that was ridden out
         self.threads, self.cores = {}, {}  # of the workers that have not one thread, on any core
         if networked:
@@ -188,23 +189,32 @@ class Stage:
             return status["committed_ns"] or 0
         return json.loads((self.output / "summary.json").read_text())["virtual_ns"]
 
+    def times(self, name):
+        """A worker's next time and its incarnation. Both are 0 unless it lives and has had a partition."""
+        for path in self.disk(name).glob(f"clock-{self.running[name].pid}-*"):
+            with contextlib.suppress(OSError):
+                return struct.unpack_from("<8xqQ", path.read_bytes())
+        return 0, 0
+
     def sits_out(self, name):
-        clocks = self.disk(name).glob(f"clock-{self.running[name].pid}-*")
-        return any(struct.unpack_from("<qq", path.read_bytes())[1] >= NEVER_NS for path in clocks)
+        return self.times(name)[0] >= NEVER_NS
+
+    def is_spare(self, name):
+        return self.times(name)[1] < max(self.times(each)[1] for each in self.running)
 
     def pause_a_member(self, *candidates):
-        """Returns the first that has a partition. It is looked at in its pause, so that it still has."""
+        """Returns the first that plays. It is looked at in its pause, so that it still does."""
         while True:
             for name in candidates:
                 self.signal(signal.SIGSTOP, name)
                 os.waitid(os.P_PID, self.running[name].pid, os.WSTOPPED | os.WNOWAIT)
-                if not self.sits_out(name):
+                if not self.sits_out(name) and not self.is_spare(name):
                     return name
                 self.signal(signal.SIGCONT, name)
             self.reach()
 
     def signal(self, signum, *names):
-        self.silenced = names if signum == signal.SIGSTOP else ()
+        self.silenced, self.silenced_at = names if signum == signal.SIGSTOP else (), time.time()
         for name in names:
             self.running[name].send_signal(signum)
 
@@ -247,7 +257,7 @@ class Stage:
 
     def cut(self, name, hooks=("input", "output"), peers=None):
         """Loses what a machine gets (input) or sends (output), from or to `peers` or all."""
-        self.silenced = name,
+        self.silenced, self.silenced_at = (name,), time.time()
         for hook in hooks:
             side = "saddr" if hook == "input" else "daddr"
             for address in map(self.ip, peers) if peers else ["192.168.0.0/24"]:
@@ -274,19 +284,19 @@ class Stage:
 
         Workers that sit out own no clock, so if only they are struck, they must be missed first.
         If a worker is lost `for_good`, the run may begin anew without it, but only after the pause that is
-        always ridden out.
+        always ridden out. Without one that sat out the same clocks go on, so that pause ends the outage.
         """
         if for_good:
-            marks["may_be_given_up"] = time.time() + RIDDEN_OUT_S
+            marks["may_be_given_up"] = self.silenced_at + RIDDEN_OUT_S
         time.sleep(after)
-        if self.silenced and all(map(self.sits_out, self.silenced)):
-            marks["sat_out"] = True
-        late = MISSED_S if "sat_out" in marks and after == SETTLE_S else 0
+        sat_out = self.silenced and all(map(self.sits_out, self.silenced))
+        late = MISSED_S if sat_out and after == SETTLE_S else 0
         time.sleep(late)
         start = time.time()
         time.sleep(max(seconds - late, 0))
+        end = min(time.time(), marks["may_be_given_up"]) if sat_out and for_good else time.time()
         with open(self.watched / "outages.jsonl", "a") as file:
-            print(json.dumps({"what": what, "from": start, "to": time.time(), **marks}), file=file)
+            print(json.dumps({"what": what, "from": start, "to": end, **marks}), file=file)
         if marks.get("ridden_out"):
             clocks = [line for path in self.watched.glob("clocks-*.jsonl") for line in json_lines(path)]
             self.struck_ns = promises.furthest_clock(clocks, start) + promises.ROUNDING_NS

@@ -131,11 +131,13 @@ def test_an_output_disk_that_hangs_before_a_rebuild_is_named(stage, expected):
 
 
 def test_a_worker_s_disk_gives_errors(stage, expected):
-    disk = stage.real_disk(1)
+    disks = [stage.real_disk(name) for name in range(3)]
     stage.run(3)
     stage.reach(1)
-    disk.fail()
-    assert stage.assert_promises_held(expected)["partitions"] == 2 or "sat out, so" in stage.log()
+    victim = stage.pause_a_member(1, 2, 0)  # one that sits out may write nothing
+    disks[victim].fail()
+    stage.signal(signal.SIGCONT, victim)
+    assert stage.assert_promises_held(expected)["partitions"] == 2
 
 
 def test_the_output_disk_gives_errors(stage, expected):

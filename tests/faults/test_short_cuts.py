@@ -38,7 +38,7 @@ def test_cuts_of_a_worker_are_ridden_out(stage, expected, hooks, peers):
 
 def test_a_run_that_goes_round_a_one_way_cut_is_not_called_frozen(stage):
     """Frames take detours only in some cuts, and then for a while."""
-    stage.run(4, "--no-rebalance", "--set", "dilation=10000")
+    stage.run(4, ALL_PLAY, "--set", "dilation=10000")
     for _ in range(3):
         stage.reach(0.1)
         stage.cut(1, ["input"], [2])
