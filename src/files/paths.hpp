@@ -1,9 +1,11 @@
-// Comparing paths by their spelling alone.
+// Finding and comparing paths by their spelling alone.
 #pragma once
 
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <string>
+#include <vector>
 
 #include "base/file.hpp"
 
@@ -27,5 +29,9 @@ bool matches_any(const Path& name, const auto& patterns) {
   return std::ranges::any_of(patterns,
                              [&](const char* pattern) { return fnmatch(pattern, name.c_str(), 0) == 0; });
 }
+
+// The parts of an argument that could be paths: "--key=a:b c" gives "--key", "a", "b" and "c".
+// What follows a shell's ">" is left out, since it will be written and not read.
+std::vector<std::string> paths_in(const std::string& word);
 
 }  // namespace slowlight

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "files/mounts.hpp"
+#include "files/paths.hpp"
 #include "files/pinner.hpp"
 
 namespace slowlight {

@@ -62,11 +62,9 @@ Visibility::Visibility(const FilePolicy& policy, Originals& originals, Pinned pi
   }
   for (const Path path : policy.to_miss)
     to_miss_.push_back(follow(path.parent_path()).path / path.filename());
-  if (!to_miss_.empty()) {
-    wanted_ = shown_;
-    wanted_.insert(wanted_.end(), policy.shown.begin(), policy.shown.end());
-    wanted_.insert(wanted_.end(), policy.programs.begin(), policy.programs.end());
-  }
+  wanted_ = shown_;
+  wanted_.insert(wanted_.end(), policy.shown.begin(), policy.shown.end());
+  wanted_.insert(wanted_.end(), policy.programs.begin(), policy.programs.end());
   for (const Path path : policy.hidden) {
     // One that is made within another, during a sweep, may take the inode of an input that was deleted.
     if (is_within_any(path, hidden_)) continue;
@@ -312,6 +310,18 @@ std::vector<Path> Visibility::places() const {
   return places;
 }
 
+Visibility::Given Visibility::given_since(const Visibility& before) const {
+  const auto add = [](const auto& now, const auto& then, std::vector<Path>& added) {
+    const std::set<Path> known(then.begin(), then.end());
+    std::ranges::copy_if(now, back_inserter(added), [&](const Path& each) { return !known.contains(each); });
+  };
+  Given given;
+  add(wanted_, before.wanted_, given.opened);
+  add(named_, before.named_, given.named);
+  add(anchors_, before.anchors_, given.named);
+  return given;
+}
+
 // Nothing where it depends on what lies there.
 std::optional<Sight> Visibility::sight_by_place(const Path& path) const {
   if (is_within_any(path, hidden_) || is_within(path, "/proc") || is_within(path, "/sys"))
@@ -371,17 +381,6 @@ Sight Visibility::sight(const Path& path, const struct stat& status) const {
   const bool is_program = nature == Nature::kBinary || (nature == Nature::kScript && is_executable) ||
                           (may_have_been && !is_machines_state(path));
   return is_program ? Sight::kReachable : Sight::kWithheld;
-}
-
-std::vector<std::string> paths_in(const std::string& word) {
-  std::vector<std::string> paths;
-  for (size_t start = 0, end = 0; start < word.size(); start = end + 1) {
-    end = std::min(word.find_first_of(" \t\n=:,;&|<>()'\"", start), word.size());
-    const size_t before = start == 0 ? word.npos : word.find_last_not_of(" \t'\"", start - 1);
-    if (end > start && (before == word.npos || word[before] != '>'))
-      paths.push_back(word.substr(start, end - start));
-  }
-  return paths;
 }
 
 }  // namespace slowlight

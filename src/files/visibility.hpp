@@ -57,6 +57,14 @@ class Visibility {
   // The real places that the policy shows, names or hides.
   std::vector<Path> places() const;
 
+  struct Given {
+    std::vector<Path> opened;  // with all below them
+    std::vector<Path> named;   // by arguments
+  };
+
+  // The places that it gives and `before` did not, also as they are spelt.
+  Given given_since(const Visibility& before) const;
+
   // Whether it is shown, or an argument names it.
   bool is_asked_for(const Path& path) const;
 
@@ -136,7 +144,7 @@ class Visibility {
   std::vector<Path> anchors_;
   std::set<Path> named_;  // files that arguments name
   std::vector<Path> to_miss_;
-  std::vector<Path> wanted_;  // the shown and the ways to them, if any are to be missed
+  std::vector<Path> wanted_;  // the shown and the ways to them
   std::vector<Path> hidden_;
   std::vector<std::pair<dev_t, ino_t>> hidden_files_;  // under any other name too
 };
@@ -146,9 +154,5 @@ bool is_software(const Path& path);
 
 // What a program in this real folder sees of the installation around it.
 std::vector<Path> installation_of(const Path& folder);
-
-// The parts of an argument that could be paths: "--key=a:b c" gives "--key", "a", "b" and "c".
-// What follows a shell's ">" is left out, since it will be written and not read.
-std::vector<std::string> paths_in(const std::string& word);
 
 }  // namespace slowlight

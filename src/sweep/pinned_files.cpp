@@ -4,6 +4,7 @@
 #include "experiment/executable.hpp"
 #include "experiment/limits.hpp"
 #include "experiment/text.hpp"
+#include "files/paths.hpp"
 #include "sweep/stored_sweep.hpp"
 
 namespace slowlight {

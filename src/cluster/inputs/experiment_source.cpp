@@ -12,6 +12,7 @@
 #include "experiment/limits.hpp"
 #include "experiment/overrides.hpp"
 #include "experiment/text.hpp"
+#include "files/paths.hpp"
 
 namespace slowlight {
 namespace {

@@ -82,13 +82,6 @@ void take_todays_guests(StoredInputs& stored) {
   }
 }
 
-// Of `now`, those that `before` lacks.
-std::vector<std::string> added(const std::vector<std::string>& before, std::vector<std::string> now) {
-  const std::set<std::string> known(before.begin(), before.end());
-  std::erase_if(now, [&](const std::string& each) { return known.contains(each); });
-  return now;
-}
-
 Path real_path(const Pin& pin, const std::string& folder) {
   return is_within(pin.path, kWorkingFolder) ? folder + pin.path.substr(kWorkingFolder.size()) : pin.path;
 }
@@ -237,32 +230,22 @@ std::shared_ptr<StoredInputs> StoredInputs::of(const Path& folder, const History
 Pins StoredInputs::pins_under(const FilePolicy& policy, Originals& machine) const {
   const FilePolicy& old = inputs.policy;
   const Path folder = policy.experiment_folder;
-  std::error_code absent;
-  std::vector<Path> opened;  // with all below them
-  for (const Path shown : added(old.shown, policy.shown)) opened.push_back(shown);
-  for (const Path program : added(old.programs, policy.programs)) {
-    opened.insert(opened.end(), {program, fs::weakly_canonical(program, absent)});
-    for (Path& part : installation_of(fs::weakly_canonical(program.parent_path(), absent)))
-      opened.push_back(std::move(part));
-  }
-  std::vector<Path> named;
-  for (const std::string& word : added(old.words, policy.words)) {
-    std::vector<std::string> paths = paths_in(word);
-    paths.push_back(word);
-    for (const std::string& path : paths) {
-      named.push_back((folder / path).lexically_normal());
-      if (exists(folder / path, absent)) named.push_back(fs::weakly_canonical(folder / path, absent));
-    }
-  }
   Pins held = inputs.model > 5 ? pins : with_working_names(pins, old.experiment_folder);
   std::map<std::string, Pin> entries;
   for (const Pin& pin : held) {
-    if (pin.question == FileQuestion::kEntry) entries[pin.path] = pin;
+    if (pin.question != FileQuestion::kEntry) continue;
+    entries[pin.path] = pin;
+    // An argument may name it now, though this machine lacks it.
+    if (pin.kind == EntryKind::kMissing && is_withheld(pin) &&
+        !machine.entry(real_path(pin, folder)).exists())
+      entries[pin.path].kind = EntryKind::kFile;
   }
   const auto pinned = [&](const std::string& path) {
     return entries.contains(path) ? &entries.at(path) : nullptr;
   };
   const Visibility before(old, machine, pinned), now(policy, machine, pinned);
+  const Visibility::Given given = now.given_since(before);
+  const std::vector<Path>&opened = given.opened, &named = given.named;
   std::vector<Path> places = before.places();
   std::ranges::copy(now.places(), std::back_inserter(places));
   const auto was_withheld = [&](const Path& place) {
@@ -272,7 +255,7 @@ Pins StoredInputs::pins_under(const FilePolicy& policy, Originals& machine) cons
   // Those that a listing would now hold and did not, or the other way round.
   std::erase_if(places, [&](const Path& place) {
     if (before.must_be_missed(place) != now.must_be_missed(place))
-      return now.must_be_missed(place) && was_withheld(place);
+      return now.must_be_missed(place) && was_withheld(place) && !before.could_name(place);
     const bool is_newly_given = std::ranges::count(opened, place) + std::ranges::count(named, place) > 0;
     const Originals::Entry& entry = machine.entry(place);
     return !is_newly_given || !entry.exists() ||

@@ -178,3 +178,10 @@ def test_python_may_list_a_folder_for_each_entry_of_its_module_path(lab, path):
                    files={"tools/main.py": "import json, pkg", "tools/notes": "",
                           "pkg/__init__.py": "print(42)"}, show=["../pkg"])
     assert run(file, lab.path / "out").text(0) == "42\n"
+
+
+def test_a_stored_listing_loses_a_neighbour_that_is_hidden_now(lab):
+    file = project(lab.path, "ls ../data; cat ../data/b; true", "../data/a",
+                   files={"data/a": "", "data/b": ""})
+    stored = run(file, lab.path / "stopped", status=1).path / "experiment.yaml"
+    assert run(stored, lab.path / "hidden", "--set", "hide=[../data/b]").text(0) == "a\n"
