@@ -6,7 +6,7 @@
 
 namespace slowlight {
 
-inline constexpr uint32_t kModel = 16;
+inline constexpr uint32_t kModel = 17;
 
 // The layouts of the committed records. A release that changes a field of the settings or of a segment takes
 // the next number, and leaves a reader for the last one in src/earlier.

@@ -4,7 +4,8 @@
 // The bytes travel as UDP datagrams of the full MTU, back to back, over all paths of fewest hops together. On
 // one path the time is that of all of them on the slowest link, one packet on each other link, and every
 // latency and delay. A short last packet catches up on quicker links. With `completion: sender`, a minimal
-// packet then comes back.
+// packet then comes back. Where RDMA NICs cannot fill the MTU, their shorter packets count if they are
+// quicker.
 #pragma once
 
 #include <unordered_map>
@@ -40,7 +41,8 @@ Duration time_between_switches(const PathSurvey& survey, uint64_t bytes, uint32_
 struct IdealRules {
   Spreads spreads;
   std::vector<std::vector<LinkId>> outages;  // each a set of links, whose detours count if they are quicker
-  bool is_rough = false;  // all paths have the quickest's latency, and no short packet catches up
+  bool is_rough = false;          // all paths have the quickest's latency, and no short packet catches up
+  bool always_fills_mtu = false;  // even where verbs cannot
 };
 
 // Remembers what it has found of the paths, so each thread needs its own.
@@ -49,9 +51,7 @@ class EmptyNetwork {
   EmptyNetwork(const Experiment& experiment, const Topology& topology, IdealRules rules = {});
 
   // From the send call until the last byte can be read.
-  Duration one_way(NicId source, NicId destination, uint64_t bytes) {
-    return one_way(source, destination, bytes, topology_.mtu());
-  }
+  Duration one_way(NicId source, NicId destination, uint64_t bytes);
 
   // In packets of this IP length.
   Duration one_way(NicId source, NicId destination, uint64_t bytes, uint32_t packet_bytes);
