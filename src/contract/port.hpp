@@ -378,6 +378,7 @@ struct Port {
   uint32_t wide_features;            // all that any WideState of the host has had, and so its CPU must have
   uint64_t output_bytes;             // of the journal since time zero, without measurements
   VirtualTime goodput_pending_from;  // arrivals from this time on may yet add to goodput.csv
+  VirtualTime last_for_player;       // the latest arrival that awaits a player's report of goodput
   Rate sending_rates[kHostNicsMax];  // with `has_slowed_nics`: set by the worker for each activation
   VirtualTime sending_ends[kHostNicsMax];  // of last packets that met another rate; the host clears these
   HostConfig config;

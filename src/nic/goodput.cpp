@@ -43,6 +43,7 @@ DatagramOwners& GoodputMeter::owners() {
     list({start, share, bearer.flow});
   });
   if (bearer.flow.basis != contract::GoodputBasis::kAwaitsReport) return;
+  port_.last_for_player = std::max(port_.last_for_player, bearer.time);
   if (const uint64_t late = contract::share_during({watch_.window.to}, coming_in(bearer), bytes))
     list({watch_.start_for_reports(bearer.time - Duration{1}), late, bearer.flow});
 }

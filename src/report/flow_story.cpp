@@ -73,14 +73,15 @@ class Story {
 
   // Between its two hosts.
   json goodput() const {
-    if (goodput_unknown_from(folder_)) return {};
+    if (!exists(folder_ / "goodput.csv")) return {};
     std::vector<double> sums(intervals_.points());
     bool is_measured = false;
     for (TableReader row = goodput_of(folder_); row.next();) {
       if (row.integer(2) != flow_.destination) continue;
       is_measured = true;
-      if (row.integer(1) == flow_.source && intervals_.covers(row.integer(0)))
-        sums[point_of(row)] += row.real(7) * intervals_.weight_at(row.integer(0));
+      if (row.integer(1) != flow_.source || !intervals_.covers(row.integer(0))) continue;
+      if (row.text(6).empty()) return {};
+      sums[point_of(row)] += row.real(7) * intervals_.weight_at(row.integer(0));
     }
     if (!is_measured) return {};
     json figure = intervals_.axis(), means = intervals_.means(sums);

@@ -91,7 +91,6 @@ void add_goodput(const Path& folder, const verify::Settings& settings, const jso
                  const std::set<int64_t>& receivers, int64_t end_ns, json& figures) {
   const bool is_running = summary.at("status") == "running";
   const int64_t known_ns = goodput_unknown_from(folder).value_or(INT64_MAX);
-  if (known_ns != INT64_MAX && summary.at("status") != "aborted") return;
   end_ns = std::min(end_ns, known_ns);
   const auto pairs =
       is_running ? std::nullopt : pairs_with_flows(folder, summary);  // flows.csv is behind then

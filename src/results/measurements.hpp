@@ -179,6 +179,15 @@ struct GoodputSample {
   auto key() const { return std::tuple_cat(row(), std::tuple(basis)); }
 };
 
+// The latest arrival so far that awaits a player's report. Left out if the epoch had none.
+struct LastForPlayer {
+  using Plain = void;
+  static constexpr const char* kKind = "goodput.last";
+
+  uint64_t host = 0;
+  VirtualTime arrival;
+};
+
 // At an epoch's end, arrivals wait for their stack or for missing bytes. They may add to earlier intervals.
 struct PendingGoodput {
   using Plain = void;

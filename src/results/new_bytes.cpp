@@ -19,6 +19,9 @@ constexpr std::string_view kNewBytesHeader = "time_ns,src,src_port,dst_port,byte
 // What a player reads early in the table's window may have come before it, and waited in a socket.
 constexpr uint64_t kUnreadBytesMax = 4 << 20;
 
+// The run's end cuts off even a sound player. It may leave a step unreported, or this part of an interval.
+constexpr int kUnreadDivisor = 100;
+
 }  // namespace
 
 void NewBytes::distrust(HostId host, std::string_view reason) {
@@ -49,6 +52,7 @@ std::optional<GoodputSample> NewBytes::read_row(HostId host, std::string_view ro
   const HostId source{static_cast<uint32_t>(numbers[1])};
   if (ns < 0 || source == host) return std::nullopt;
   const VirtualTime time = time_from_ns(std::min<int64_t>(ns, to_ns(kNever) - 1));
+  hosts_[host].last_row = std::max(hosts_[host].last_row, time);
   const bool counts = ns >= to_ns(measure.from) && ns < to_ns(rules_.last);
   return GoodputSample{.start = counts ? measure.goodput_watch_of(host, {}).start_for_reports(time) : kNever,
                        .source = nic_of(source),
@@ -69,6 +73,8 @@ std::vector<GoodputSample> NewBytes::samples_in(const Segment& records) {
     VirtualTime& until = hosts_[host_of(sample.destination)].awaits_until[host_of(sample.source)];
     until = std::max(until, sample.start + context_.experiment.measure.interval);
   }
+  for (const LastForPlayer& last : measurements_of<LastForPlayer>(records))
+    hosts_[HostId(last.host)].last_arrival = last.arrival;
   const auto is_measured = [&](HostId host) {
     return std::ranges::binary_search(context_.experiment.measure.goodput_hosts, host);
   };
@@ -109,7 +115,7 @@ void NewBytes::check_ends(VirtualTime end) {
     uint64_t finished_bytes = 0;
     double begun_bytes = 0;      // an endless flow has 2^40
     bool may_have_come = false;  // datagrams came from the sender of one, after its start
-    bool is_ahead = false;       // of one that is unfinished, and after the interval of the newest report
+    bool is_ahead = false;       // of one that is unfinished, and after the newest report
   };
   std::map<HostId, Flows> flows_to;
   for (const auto& [id, host] : hosts_) {
@@ -128,7 +134,10 @@ void NewBytes::check_ends(VirtualTime end) {
     const auto sender = host.awaits_until.find(host_of(flow.src));
     if (sender == host.awaits_until.end() || flow.start >= sender->second) return;
     to->second.may_have_come = true;
-    to->second.is_ahead |= !is_done && sender->second > host.newest + context_.experiment.measure.interval;
+    const Duration interval = context_.experiment.measure.interval;
+    const bool came_after_last_row = host.last_arrival - host.last_row >
+                                     std::max<Duration>(rules_.step_ns * 1ns, interval / kUnreadDivisor);
+    to->second.is_ahead |= !is_done && sender->second > host.newest + (came_after_last_row ? 0ns : interval);
   });
   for (const auto& [id, flows] : flows_to) {
     Host& host = hosts_[id];
@@ -138,7 +147,7 @@ void NewBytes::check_ends(VirtualTime end) {
     host.lacks_end = !host.unfinished_row.empty() ||
                      (has_crashed && (is_short || (host.has_rows && may_lack))) ||
                      (host.has_rows && may_lack && flows.is_ahead && !is_short) ||
-                     (host.reported == 0 && !host.has_ring && may_lack);
+                     (!host.has_rows && !host.has_ring && may_lack);
     if (is_short && !host.lacks_end) {
       distrust(id, fmt::format("lacks {} bytes of its finished flows. Flush each row",
                                flows.finished_bytes - known));

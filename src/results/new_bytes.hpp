@@ -53,7 +53,8 @@ class NewBytes {
 
  private:
   struct Host {
-    VirtualTime newest;                          // interval with a report
+    VirtualTime newest;  // interval with a report
+    VirtualTime last_row, last_arrival;
     std::map<HostId, VirtualTime> awaits_until;  // by sender: the end of its datagrams that need a report
     Bytes unfinished_row;
     uint64_t reported = 0, in_streams = 0;  // over the whole run

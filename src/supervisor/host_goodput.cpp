@@ -24,6 +24,8 @@ bool HostGoodput::take(contract::Port& port, const Context& context, HostId host
                                                     : totals_.unknown_load_bytes) += bytes;
       continue;
     }
+    if (flow.basis == contract::GoodputBasis::kAwaitsReport)
+      totals_.last_for_player = read_once(port.last_for_player);
     const uint16_t protocol =
         flow.basis == contract::GoodputBasis::kReport ? GoodputSample::kReported : flow.protocol;
     const GoodputSample sample{start,    flow.source, nic_of(host), flow.source_port, flow.destination_port,
@@ -43,7 +45,7 @@ void HostGoodput::count_for_flow(const contract::GoodputWatch& watch, Period who
 
 void HostGoodput::close_epoch(const contract::Port& port, const Context& context, HostId host,
                               VirtualTime held_since, Segment& segment) {
-  const auto [stream_bytes, opaque_bytes, load_bytes, stream_load_bytes, others, unknown] =
+  const auto [stream_bytes, opaque_bytes, load_bytes, stream_load_bytes, others, unknown, last_for_player] =
       std::exchange(totals_, {});
   if (context.traffic) {
     add_measurement(segment, LoadSample{host, load_bytes});
@@ -53,6 +55,7 @@ void HostGoodput::close_epoch(const contract::Port& port, const Context& context
     if (stream_bytes + opaque_bytes != 0)
       add_measurement(segment, ReceiptSample{host, stream_bytes + opaque_bytes, opaque_bytes});
   }
+  if (last_for_player != kTimeZero) add_measurement(segment, LastForPlayer{host, last_for_player});
   for (const auto& [key, sample] : std::exchange(samples_, {})) add_measurement(segment, sample);
   VirtualTime from = read_once(port.goodput_pending_from);
   if (const Duration interval = read_once(port.config.goodput_watch.interval);

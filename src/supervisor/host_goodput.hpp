@@ -39,6 +39,7 @@ class HostGoodput {
   struct Totals {
     uint64_t stream_bytes = 0, opaque_bytes = 0, load_bytes = 0, stream_load_bytes = 0;
     uint64_t others_load_bytes = 0, unknown_load_bytes = 0;
+    VirtualTime last_for_player;
   };
 
   Totals totals_;  // of the epoch

@@ -190,3 +190,30 @@ def test_the_report_of_a_player_that_gets_only_probes_is_whole(lab):
                                 faults=[{"link": "h1>tor0", "down": True, "at": "1200us"}]))
     cells = [row["bytes"] for row in output.table("goodput.csv")]
     assert len(cells) == 3 and all(cells)
+
+
+def test_a_report_that_ends_within_the_last_interval_is_not_whole(lab):
+    (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n1,0,100000,0\n")
+    kept = 90 * len("1000000000000,1,9000,9000,1000\n")
+    own = program("0-1", "/usr/bin/python3", "-c", LAZY_PLAYER % (kept, False), "{index}", "{flows}")
+    output = lab.run(experiment(own, traffic={"file": "flows.csv"}, stop="10ms",
+                                measure={"goodput": 0, "interval": "600us"}))
+    assert [bool(row["bytes"]) for row in output.table("goodput.csv")] == [True, False]
+    assert "new_bytes.csv lacks" in str(output.summary["warnings"])
+    assert list(table(drawn(lab, output.path) / "total-goodput.csv").gbps) == [
+        pytest.approx(float(output.table("goodput.csv")[0]["gbps"]), rel=0.01)]
+
+
+@pytest.mark.parametrize("host", [{}, {"stack": "linux"}, {"cpu": "counted"}])
+def test_a_sound_report_that_the_stop_cuts_off_is_whole(lab, host):
+    output = lab.run(listing(lab, [(0, 1, "endless", 0), (2, 1, "endless", 0)], "minimal", topology=RACK,
+                             host=host, stop="777us", measure={"goodput": 1, "interval": "20us"}))
+    assert total(output.table("goodput.csv")) > 0 and "new_bytes" not in str(output.summary["warnings"])
+
+
+def test_a_report_of_only_zeros_is_a_goodput_of_zero(lab):
+    output = lab.run(listing(lab, [(0, 1, 10**8, 0), (2, 1, 10**6, 0)], "minimal", topology=RACK, stop="1ms",
+                             faults=[{"link": "tor0>h1", "down": True, "every": "100us", "for": "20us"}],
+                             measure={"goodput": 1, "interval": "100us"}))
+    assert int(output.table("loads.csv")[1]["received_bytes"]) > 0 == total(output.table("goodput.csv"))
+    assert "new_bytes" not in str(output.summary["warnings"])
