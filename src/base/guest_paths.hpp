@@ -54,6 +54,9 @@ inline constexpr std::string_view kCountersFile = "program_counters.csv";
 // copies above.
 inline constexpr std::string_view kCountersByFile = "counters.by.";
 
+// Likewise named, an empty file marks each of them that could send packets whose repeats no stack counts.
+inline constexpr std::string_view kUncountedByFile = "uncounted.by.";
+
 // The file in a host's output folder that has what its Linux printed.
 inline constexpr std::string_view kKernelLogFile = "dmesg";
 

@@ -17,7 +17,7 @@ class DatagramOwners {
   static constexpr uint32_t kAnyProtocol = 256;
 
   explicit DatagramOwners(Arena& arena)
-      : protocols_(arena), ports_(arena), players_(arena), reporters_(arena) {}
+      : protocols_(arena), ports_(arena), players_(arena), reporters_(arena), senders_(arena) {}
 
   // Returns whether that is a player's first.
   bool note_socket(uint32_t program, bool plays, uint32_t protocol) {
@@ -25,6 +25,9 @@ class DatagramOwners {
     return plays && add(players_, program);
   }
   void note_reporter(uint32_t program) { add(reporters_, program); }
+
+  // Returns whether that is news.
+  bool note_sender(uint32_t program) { return add(senders_, program); }
 
   void take_port(uint16_t port, bool plays) {
     ports_.insert(place(ports_, key(port, plays)), key(port, plays));
@@ -70,7 +73,7 @@ class DatagramOwners {
   }
 
   Set protocols_, ports_;  // by key(); a port is there once for each socket
-  Set players_, reporters_;
+  Set players_, reporters_, senders_;
 };
 
 }  // namespace slowlight::nic

@@ -35,12 +35,7 @@ Counters::Counters(const OutputContext& context)
     : context_(context),
       rows_(context.node_names.size() +
             (context.topology.host_nics() > 1 ? size_t{context.topology.first_switch_port()} : 0)),
-      hosts_(context.topology.hosts()),
-      program_counts_(hosts_.size()) {
-  for (const auto& program : context.experiment.programs) {
-    for (const HostId host : program.hosts) ++program_counts_[host];
-  }
-}
+      hosts_(context.topology.hosts()) {}
 
 size_t Counters::place_of(uint64_t node) const {
   if (node >= context_.node_names.size()) throw Error("a segment counts for an unknown switch or host");
@@ -76,7 +71,8 @@ void Counters::add_epoch(const CommittedEpoch& epoch) {
 // A sum that left out one program's share would be a wrong number.
 std::optional<uint64_t> Counters::with_programs(HostId host, std::string_view name, uint64_t of_stack) const {
   const auto [sum, rows] = programs_ ? programs_->of(host, name) : ProgramCounters::Count{};
-  if (hosts_[host].has_sent_datagram != 0 && rows < program_counts_[host]) return std::nullopt;
+  if (hosts_[host].has_sent_datagram != 0 && (!programs_ || rows < programs_->owing(host)))
+    return std::nullopt;
   return of_stack + sum;
 }
 

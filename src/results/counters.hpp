@@ -46,7 +46,6 @@ class Counters final : public Output {
   std::vector<Row> rows_;  // by node, and then by NIC if hosts have several
   std::vector<HostCounts> hosts_;
   std::optional<ProgramCounters> programs_;  // once the run has ended
-  std::vector<uint32_t> program_counts_;     // by host
   VirtualTime end_;
 };
 

@@ -1,6 +1,7 @@
 #include "results/program_counters.hpp"
 
 #include <charconv>
+#include <set>
 
 #include "base/guest_paths.hpp"
 #include "base/trim.hpp"
@@ -38,28 +39,41 @@ std::optional<ProgramCounters::Counts> counts_in(std::string_view text) {
   return counts;
 }
 
-// Earlier releases did not record who wrote what.
-void count_writers(const Path& folder, ProgramCounters::Counts& counts) {
-  std::optional<std::map<std::string, size_t>> writers;
+// Takes from the rows those that no further program wrote. Returns how many programs owe one, if that is
+// known. Earlier releases did not record who wrote what, or who owes.
+std::optional<size_t> count_writers(const Path& folder, ProgramCounters::Counts& counts) {
+  std::map<std::string, ProgramCounters::Counts> written;  // by the program's place
+  std::set<std::string> owing;
   for (const auto& entry : std::filesystem::directory_iterator(folder)) {
-    if (!entry.path().filename().string().starts_with(kCountersByFile) ||
-        !is_regular_file(entry.symlink_status()))
-      continue;
-    if (!writers) writers.emplace();
-    for (const auto& own : counts_in(read_file(entry)).value_or(ProgramCounters::Counts()))
-      ++(*writers)[own.first];
+    if (!is_regular_file(entry.symlink_status())) continue;
+    const std::string name = entry.path().filename();
+    if (name.starts_with(kUncountedByFile)) owing.insert(name.substr(kUncountedByFile.size()));
+    if (name.starts_with(kCountersByFile))
+      written[name.substr(kCountersByFile.size())] =
+          counts_in(read_file(entry)).value_or(ProgramCounters::Counts());
   }
-  if (!writers) return;
-  for (auto& [name, count] : counts) count.rows = std::min(count.rows, (*writers)[name]);
+  if (written.empty()) return std::nullopt;
+  for (auto& entry : counts) {
+    const size_t writers = std::ranges::count_if(written, [&](const auto& own) {
+      return own.second.contains(entry.first) && (owing.empty() || owing.contains(own.first));
+    });
+    entry.second.rows = std::min(entry.second.rows, writers);
+  }
+  return owing.empty() ? std::nullopt : std::optional(owing.size());
 }
 
 }  // namespace
 
-ProgramCounters::ProgramCounters(const OutputContext& context) : hosts_(context.topology.hosts()) {
+ProgramCounters::ProgramCounters(const OutputContext& context)
+    : hosts_(context.topology.hosts()), owing_(hosts_.size()) {
+  for (const auto& program : context.experiment.programs) {
+    for (const HostId host : program.hosts) ++owing_[host];
+  }
   TableFile table(context.files, kProgramCounterTableName, "host,name,value");
   std::vector<std::optional<Counts>> written(hosts_.size(), Counts());
   for_each_host_file(context, kCountersFile, [&](HostId host, const Path& folder, const Bytes& text) {
-    if ((written[host] = counts_in(text))) count_writers(folder, *written[host]);
+    if ((written[host] = counts_in(text)))
+      owing_[host] = count_writers(folder, *written[host]).value_or(owing_[host]);
   });
   for (HostId host = 0; host < hosts_.size(); ++host) {
     if (std::optional<Counts>& counts = written[host]; counts && can_take(*counts)) {

@@ -17,6 +17,9 @@ void mark_writer(const Node& file, std::string_view bytes);
 // no socket. Returns whether the ports of such sockets matter: the host has players, and other programs.
 bool mark_datagram_user(uint32_t protocol);
 
+// It has opened something that can send what neither TCP nor an RDMA NIC counts the repeats of.
+void mark_uncounted_sender();
+
 // After a call that may have given such a UDP socket a port, or taken it away; and when it closes.
 void mark_udp_port(File& socket, uint16_t port);
 

@@ -66,6 +66,11 @@ bool mark_datagram_user(uint32_t protocol) {
   return players != 0 && goodput_meter().has_others();
 }
 
+void mark_uncounted_sender() {
+  if (all_programs().size() > 1 && datagram_owners().note_sender(this_process().program))
+    leave_mark(JournalRecord::Kind::kCreate, kUncountedByFile, {});
+}
+
 void mark_udp_port(File& socket, uint16_t port) {
   const bool plays = socket.udp_owner == File::UdpOwner::kPlayer;
   if (socket.udp_port != 0) datagram_owners().free_port(socket.udp_port, plays);

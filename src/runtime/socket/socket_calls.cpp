@@ -36,11 +36,19 @@ int opaque_protocol(int domain, int type, int protocol) {
   return is_stream ? 0 : nic::DatagramOwners::kAnyProtocol;
 }
 
+// Whether the stack counts all that such a socket repeats, or nothing of it is a transport's.
+bool needs_no_report(int domain, int type, int protocol) {
+  if (domain != AF_INET && domain != AF_INET6) return domain == AF_UNIX || domain == AF_NETLINK;
+  return contract::is_icmp(protocol) ||
+         (type == SOCK_STREAM && (protocol == 0 || protocol == IPPROTO_TCP || protocol == IPPROTO_MPTCP));
+}
+
 long sys_socket(int domain, int type, int protocol) {
   if (!is_valid_type(type)) return -EINVAL;
   File* made = nullptr;
   if (const long error = make_socket(domain, type & ~kTypeFlags, protocol, made)) return error;
   made->flags |= type & SOCK_NONBLOCK;
+  if (!needs_no_report(domain, type & ~kTypeFlags, protocol)) mark_uncounted_sender();
   const int opaque = opaque_protocol(domain, type & ~kTypeFlags, protocol);
   if (opaque != 0 && mark_datagram_user(opaque) && opaque == IPPROTO_UDP &&
       (type & ~kTypeFlags) != SOCK_RAW) {

@@ -3,6 +3,7 @@
 #include <linux/vfio.h>
 
 #include "runtime/fd/descriptors.hpp"
+#include "runtime/player_marks.hpp"
 #include "runtime/socket/model/model_stack.hpp"
 #include "runtime/text.hpp"
 
@@ -27,6 +28,7 @@ Group*& open_group(uint32_t index) {
 
 long Group::open(uint32_t index, int flags, FileRef& file) {
   if (open_group(index)) return -EBUSY;
+  mark_uncounted_sender();
   file = FileRef(open_group(index) = new Group(index, flags));
   return 0;
 }
