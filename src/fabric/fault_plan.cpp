@@ -43,12 +43,11 @@ FaultPlan::History FaultPlan::history_of(const std::vector<const Fault*>& faults
     for (auto state = std::ranges::lower_bound(history, fault->from, {}, &LinkState::from);
          state->from < fault->until; ++state) {
       if (fault->kind == Fault::Kind::kSlow) state->rate_max = std::min(state->rate_max, fault->rate);
-      if (state->down) continue;
-      if (fault->kind == Fault::Kind::kLinkDown) state->down = DropReason::kLinkDown;
+      if (fault->kind == Fault::Kind::kLinkDown && !state->down) state->down = DropReason::kLinkDown;
       if (fault->kind == Fault::Kind::kSwitchDown) state->down = DropReason::kSwitchDown;
       double& loss = losses[state - history.begin()];
       loss += (1 - loss) * fault->loss;  // each takes its share of what the others leave
-      state->loss_threshold = draws::threshold(loss);
+      state->loss_threshold = state->down ? 0 : draws::threshold(loss);
     }
   }
   return history;

@@ -27,17 +27,19 @@ const PortSettings& NaiveNetwork::settings_of(LinkId link) const {
 
 std::optional<DropReason> NaiveNetwork::loss(const NaivePacket& packet, VirtualTime arrival) const {
   double chance = 0;
+  bool is_down = false;
   for (const Fault& fault : experiment_.faults) {
     if (arrival < fault.from || arrival >= fault.until ||
         std::ranges::count(fault.links, packet.input) == 0) {
       continue;
     }
-    if (fault.kind == Fault::Kind::kLinkDown) return DropReason::kLinkDown;
+    is_down |= fault.kind == Fault::Kind::kLinkDown;
     if (fault.kind == Fault::Kind::kSwitchDown) return DropReason::kSwitchDown;
     chance += (1 - chance) * fault.loss;
-    if (draws::loss(experiment_.seed, packet.input, packet.id()) < draws::threshold(chance))
-      return DropReason::kLinkLoss;
   }
+  if (is_down) return DropReason::kLinkDown;
+  if (draws::loss(experiment_.seed, packet.input, packet.id()) < draws::threshold(chance))
+    return DropReason::kLinkLoss;
   return std::nullopt;
 }
 

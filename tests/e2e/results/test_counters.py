@@ -85,10 +85,11 @@ def test_each_bundled_guest_counts_what_a_loss_costs(lab, player):
 
 def test_repeats_are_unknown_unless_each_program_of_a_host_with_udp_reports_them(lab):
     def repeats(script):
-        output = lab.run(one_flow(lab, "transport", others=[program(0, "sh", "-c", script)]))
+        output = lab.run(one_flow(lab, "transport", others=[program(0, "bash", "-c", script)]))
         return output.summary["counters"]["retransmissions"]
-    assert repeats("true") is None
-    assert repeats("echo retransmissions,7 >> program_counters.csv") == 7
+    assert repeats("true") == 0
+    assert repeats("echo > /dev/udp/198.18.0.2/9") is None
+    assert repeats("echo > /dev/udp/198.18.0.2/9; echo retransmissions,7 >> program_counters.csv") == 7
 
 
 @pytest.mark.parametrize("other, expected", [("timeouts,1", None), ("retransmissions,4", 7)])
@@ -248,3 +249,20 @@ def test_counters_that_are_renamed_into_place_are_their_movers(lab, first, secon
     output = lab.run(experiment(program(0, "bash", "-c", start + first),
                                 program(0, "bash", "-c", start + second, start="100ms")))
     assert output.summary["counters"]["retransmissions"] == expected
+
+
+@pytest.mark.parametrize("first, second, expected", [
+    ("$SEND; $REPORT", "true", 1), ("$SEND; $REPORT", "$REPORT", 2), ("$SEND", "$REPORT", None),
+    ("$SEND; $REPORT", "$SEND", None), ("$SEND; $REPORT", "echo > /dev/tcp/198.18.0.2/9; true", 1)])
+def test_only_the_programs_that_could_send_datagrams_owe_their_counters(lab, first, second, expected):
+    def bash(code):
+        code = code.replace("$SEND", "echo > /dev/udp/198.18.0.2/9")
+        return program(0, "bash", "-c", code.replace("$REPORT", "echo retransmissions,1 >>program_counters.csv"))
+    output = lab.run(experiment(bash(first), bash(second), program(1, "sleep", "1")))
+    assert output.summary["counters"]["retransmissions"] == expected
+
+
+def test_a_link_that_is_down_names_its_drops_in_any_order_of_faults(lab):
+    faults = [{"link": "h0<>tor0", "loss": "50%"}, {"link": "h0<>tor0", "down": True}]
+    counters = lab.run(one_flow(lab, "minimal", faults=faults, stop="1ms")).summary["counters"]
+    assert counters["drops_link_down"] > 0 == counters["drops_link_loss"]
