@@ -34,6 +34,11 @@ RecordedWaits::RecordedWaits(const OutputContext& context)
       reports_(has_waits_ ? traffic_.hosts : 0) {
   if (traffic_.has_jobs())
     table_.emplace(context.files, kJobFlowsName, "flow,after,delay_ns,due_ns,earliest_ns,latency_ns");
+  for (const Fault& fault : context.experiment.faults) {
+    if (fault.kind == Fault::Kind::kSlow) slowed_from_ = std::min(slowed_from_, fault.from);
+    if (fault.kind == Fault::Kind::kPause || fault.reroutes())
+      crowded_from_ = std::min(crowded_from_, fault.from);
+  }
 }
 
 // A host tells of a time as soon as that is certain, but for a crash, of which it knows nothing.
@@ -61,6 +66,7 @@ std::optional<HostId> RecordedWaits::find_crashed(const IdealEnd& end) {
 void RecordedWaits::add_epoch(const Segment& records) {
   static_assert(contract::Release::kNone == kNoFlow);
   end_ = records.end;
+  if (has_waits_ && !context_.experiment.faults.empty()) note_faults(records);
   for (const contract::Release& release : measurements_of<contract::Release>(records)) {
     const Start start{time_from_ns(release.time_ns), release.delay_ns * 1ns, release.after};
     if (release.role == contract::WaitRole::kMark) {
@@ -70,6 +76,26 @@ void RecordedWaits::add_epoch(const Segment& records) {
       starts_[release.id - first_open_] = start;
     }
   }
+}
+
+void RecordedWaits::note_faults(const Segment& records) {
+  has_fault_struck_ |= std::ranges::any_of(records.drops, [&](const Drop& drop) {
+    return drop.time >= crowded_from_ ||
+           (drop.reason != DropReason::kQueueFull && drop.reason < DropReason::kSocketFull);
+  });
+  may_fault_hold_ =
+      end_ >= crowded_from_ &&
+      (records.packets_queued != 0 ||
+       std::ranges::any_of(records.links, [](const LinkAudit& link) { return link.on_wire.packets != 0; }));
+}
+
+// A host that has crashed is silent for ever.
+Duration RecordedWaits::time_lost_by(HostId host) const {
+  const HostOutages outages(context_.experiment, host);
+  if (!outages.crashes.empty() && outages.crashes.front().from < end_) return end_ - kTimeZero;
+  Duration lost{};
+  for (const Period& pause : outages.pauses) lost += pause.within({.to = end_}).length();
+  return lost;
 }
 
 RecordedWaits::Start RecordedWaits::take_start(const Flow& flow, const Waits& waits) {
@@ -119,14 +145,18 @@ void RecordedWaits::count_reports(const Flow& flow, VirtualTime done) {
   const HostId named = reporter(flow, traffic_.completion);
   ++reports_[named].own;
   HostReports& other = reports_[named == host_of(flow.src) ? host_of(flow.dst) : host_of(flow.src)];
-  if (!flow.is_inside() && done < other.first_other_done) other = {other.own, flow.id, done};
+  if (!flow.is_inside() && done < other.first_other_done) other = {other.own, flow.id, done, named};
 }
 
 // A player that reports only the end that traffic.completion names would look like a transport that stalls.
 std::optional<std::string> RecordedWaits::find_one_ended(Duration silence) const {
   for (HostId host = 0; is_stuck_ && host < reports_.size(); ++host) {
-    const auto& [own, flow, done] = reports_[host];
-    if (flow == kNoFlow || done + std::max(silence, 100 * context_.experiment.base_round_trip) > end_)
+    const auto& [own, flow, done, peer] = reports_[host];
+    if (flow == kNoFlow) continue;
+    const Duration undisturbed =
+        std::min(end_, slowed_from_) - done - time_lost_by(host) - time_lost_by(peer);
+    if ((silence == 0ns ? end_ - done : undisturbed) <
+        std::max(silence, 100 * context_.experiment.base_round_trip))
       continue;
     const Path file = context_.files.folder() / "hosts" / fmt::format("h{}", host) / kCompletionsFile;
     const Bytes text = is_regular_file(symlink_status(file)) ? read_file(file) : "";
@@ -145,8 +175,7 @@ std::optional<std::string> RecordedWaits::find_one_ended(Duration silence) const
 // A fault can keep every acknowledgement from a host, and a timeout can for a while. Then it is only a
 // warning.
 std::optional<std::string> RecordedWaits::false_report() const {
-  const bool has_faults = !context_.experiment.faults.empty() || !context_.experiment.fault_rules.empty();
-  return false_report_ || has_faults ? false_report_ : find_one_ended(1s);
+  return false_report_ || has_fault_struck_ || may_fault_hold_ ? false_report_ : find_one_ended(1s);
 }
 
 // Of a flow that no report has released: it is still waiting, or its own start came last.

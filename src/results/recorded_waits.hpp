@@ -68,10 +68,13 @@ class RecordedWaits final : public WaitFigures {
     uint64_t own = 0;              // that traffic.completion has this host report
     FlowId first_other = kNoFlow;  // the earliest of which it is the other end
     VirtualTime first_other_done = kNever;
+    HostId first_peer = 0;
   };
 
   bool has_crashed_by(HostId host, VirtualTime time);
   std::optional<HostId> find_crashed(const IdealEnd& end);
+  void note_faults(const Segment& records);
+  Duration time_lost_by(HostId host) const;
   void count_reports(const Flow& flow, VirtualTime done);
   std::optional<std::string> find_one_ended(Duration silence) const;
   Start take_start(const Flow& flow, const Waits& waits);
@@ -99,6 +102,10 @@ class RecordedWaits final : public WaitFigures {
   std::vector<Row> rows_;                 // not yet written
   std::vector<HostReports> reports_;      // by host, if any flow waits
   bool is_stuck_ = false;                 // a flow was never released
+  VirtualTime slowed_from_ = kNever;      // from then on, a sender may give up though nothing is dropped
+  VirtualTime crowded_from_ = kNever;     // from then on, a fault may fill a queue or a socket
+  bool has_fault_struck_ = false;         // it may have cost a packet
+  bool may_fault_hold_ = false;           // one that is still under way
   VirtualTime end_;
   std::optional<std::string> false_report_, warning_;
 };
