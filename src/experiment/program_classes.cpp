@@ -191,6 +191,31 @@ void tell_groups(Experiment& experiment) {
   }
 }
 
+// Only a bundled player is known to use sockets beside an RDMA NIC.
+void refuse_untimed_flows(const Setting& section, const Experiment& experiment) {
+  const TrafficSettings& traffic = experiment.traffic.value();
+  if (traffic.nics.host_nics() == 1 || kernels_of(experiment.host).empty()) return;
+  std::vector<const ProgramSettings*> over_sockets;
+  for (const ProgramSettings& program : experiment.programs) {
+    if (program.is_bundled && uses_placeholder(program, "flows") &&
+        Path(program.executable).filename() != "rdma")
+      over_sockets.push_back(&program);
+  }
+  if (experiment.host.rdma && over_sockets.empty()) return;
+  for_each_flow(traffic, [&](const Flow& flow) {
+    const HostId host = host_of(flow.src);
+    if (!flow.is_inside() || !experiment.host.of(host).kernel) return;
+    const auto plays = [&](const ProgramSettings* program) {
+      return is_listed_for(experiment.programs, *program, flow.kind, host);
+    };
+    if (experiment.host.rdma && std::ranges::none_of(over_sockets, plays)) return;
+    section.fail(
+        "has a flow between two NICs of h{}, which Linux's stack would carry in no time.\nUse the model's "
+        "stack, or play it over RDMA.",
+        host);
+  });
+}
+
 }  // namespace
 
 void read_program_classes(const Setting& root, Experiment& experiment) {
@@ -212,6 +237,7 @@ void read_program_classes(const Setting& root, Experiment& experiment) {
     is_divided = true;
   }
   if (experiment.traffic) ClassDivision(root, experiment, is_divided).settle();
+  if (experiment.traffic) refuse_untimed_flows(root["traffic"], experiment);
   tell_groups(experiment);
 }
 

@@ -278,18 +278,6 @@ void require_routes(const Setting& section, const Topology& topology, const Traf
   });
 }
 
-void refuse_untimed_flows(const Setting& section, const Experiment& experiment,
-                          const TrafficSettings& traffic) {
-  if (traffic.nics.host_nics() == 1 || experiment.host.rdma || kernels_of(experiment.host).empty()) return;
-  for_each_flow(traffic, [&](const Flow& flow) {
-    if (!flow.is_inside() || !experiment.host.of(host_of(flow.src)).kernel) return;
-    section.fail(
-        "has a flow between two NICs of h{}, which Linux's stack would carry in no time.\nUse the model's "
-        "stack or host.rdma.",
-        host_of(flow.src));
-  });
-}
-
 }  // namespace
 
 TrafficSettings read_traffic_section(const Setting& section, const Experiment& experiment,
@@ -347,7 +335,6 @@ TrafficSettings read_traffic_section(const Setting& section, const Experiment& e
         "hosts. For a collective, lower its iterations, or raise a tree's chunk.",
         flows, kFlowsMax);
   require_routes(section, topology, traffic);
-  refuse_untimed_flows(section, experiment, traffic);
   number_waits_by_id(traffic);
   return traffic;
 }

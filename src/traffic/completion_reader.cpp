@@ -85,8 +85,12 @@ std::optional<std::string> CompletionReader::read_row(const Traffic& traffic, co
       *done_ns < static_cast<uint64_t>(earliest_ns)) {
     return fmt::format(
         "gives an impossible time: flow {} starts at {} ns, and its {} bytes cannot be done before {} ns. "
-        "Use CLOCK_MONOTONIC, in nanoseconds",
-        *id, traffic.clock_ns(flow.start), flow.bytes, earliest_ns);
+        "{}",
+        *id, traffic.clock_ns(flow.start), flow.bytes, earliest_ns,
+        flow.is_inside()
+            ? "Inside a host, only RDMA and the model's sockets take the time of host.internal_rate, "
+              "and Linux's stack takes none. Otherwise use CLOCK_MONOTONIC, in nanoseconds"
+            : "Use CLOCK_MONOTONIC, in nanoseconds");
   }
   if (host_of(flow.dst) == host_ && !flow.is_inside()) bytes_received_ += flow.bytes;
   if (bytes_received_ > bytes_delivered)

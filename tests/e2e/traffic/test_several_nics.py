@@ -117,10 +117,12 @@ def test_a_fault_and_a_capture_belong_to_one_nic(lab):
     ("0,1,1,0,3,0", {}, "numbered from 0 to 2"),
     ("0,0,1,0,1,1", {}, "from h0.eth1 to itself"),
     ("0,0,1,0,0,1", {"stack": "linux"}, "would carry in no time"),
+    ("0,0,1,0,0,1", {"stack": "linux", "rdma": {}}, "would carry in no time"),
     ({"ring_all_reduce": {"size": "1MB", "nics": "all"}}, {}, "no route joins their planes")])
 def test_impossible_flows_are_refused(lab, traffic, host, words):
     traffic = listed(lab, traffic) if isinstance(traffic, str) else traffic
-    assert words in lab.run(servers("planes", player(), traffic=traffic, host=host), status=2).process.stderr
+    bundled = program("all", "transport", "{index}", "{flows}")
+    assert words in lab.run(servers("planes", bundled, traffic=traffic, host=host), status=2).process.stderr
 
 
 def test_simais_hosts_use_their_nvswitch_within_a_server_and_the_network_beyond(lab):
