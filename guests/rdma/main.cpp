@@ -22,6 +22,8 @@ namespace {
 constexpr uint32_t kNicsMax = 16, kHostBits = 18;
 constexpr uint32_t kFirstOwn = Messages::kLowestKey + 1, kShared = 1 << 23;  // numbers of queue pairs
 
+constexpr uint64_t kEndlessBytes = uint64_t{1} << 40;
+
 // In case its last acknowledgement is lost, a receiver stays until a later flow says that it was not, or else
 // for the sender's eight tries, of up to two timeouts each.
 constexpr int kLingeringTimeouts = 16;
@@ -85,7 +87,12 @@ class RdmaPlayer {
     End end;
   };
 
-  static uint32_t own_number(uint32_t flow) { return kFirstOwn + flow % (kShared - kFirstOwn); }
+  // The numbers go round, but not through the lowest. Those stay with the first flows and the endless ones.
+  static uint32_t own_number(uint32_t flow, bool is_endless) {
+    constexpr uint32_t kLasting = 1 << 20, kPassing = kShared - kFirstOwn - kLasting;
+    return kFirstOwn +
+           (is_endless || flow < kLasting ? flow % kLasting : kLasting + (flow - kLasting) % kPassing);
+  }
   static uint32_t nics_of(const Flow& flow) {
     return (flow.src_nic * kNicsMax + flow.dst_nic) << kHostBits | flow.dst;
   }
@@ -105,8 +112,8 @@ class RdmaPlayer {
     constexpr uint32_t kSending = 1 << 22;
     const uint32_t peer =
         sends ? kSending | flow.dst_nic << kHostBits | flow.dst : flow.src_nic << kHostBits | flow.src;
-    const uint32_t number =
-        has_own_connection(flow) ? own_number(flow.id) : kShared | (peer ^ group_bits(flow));
+    const uint32_t number = has_own_connection(flow) ? own_number(flow.id, flow.bytes >= kEndlessBytes)
+                                                     : kShared | (peer ^ group_bits(flow));
     return (sends ? flow.src_nic : flow.dst_nic) << 24 | number;
   }
   static uint32_t number_of(End end) { return end % (1 << 24); }
@@ -125,7 +132,7 @@ class RdmaPlayer {
                         sends ? flow.dst_address : source_address(flow)};
     if (has_own_connection(flow) && connections_.contains(end)) {  // the numbers have gone round
       if (std::erase_if(lingering_, [&](const auto& entry) { return entry.end == end; }) == 0)
-        die("flow %u needs the queue pair of one that is eight million flows older, and still under way",
+        die("flow %u needs the queue pair of one that is millions of flows older, and still under way",
             flow.id);
       connections_.erase(end);
     }
@@ -150,7 +157,7 @@ class RdmaPlayer {
   }
 
   void hear_of_end(uint32_t nic, uint32_t flow) {
-    const auto found = connections_.find(nic << 24 | own_number(flow));
+    const auto found = connections_.find(nic << 24 | own_number(flow, false));
     if (found != connections_.end() && found->second.only_flow() == flow)
       found->second.has_sender_left = true;
   }

@@ -1,6 +1,8 @@
 """What the players report is true, or the run fails."""
+import pytest
+
 from baselines.test_own_paths import listing
-from harness import fat_tree, program
+from harness import experiment, fat_tree, program
 
 
 def test_a_host_with_a_clock_of_its_own_reports_no_flow(lab):
@@ -31,3 +33,24 @@ def test_sctp_is_ready_before_a_pause_at_time_zero(lab):
     output = lab.run(listing(lab, [(1, 0, 64_000, 0)], "sctp", measure={"goodput": 0},
                              faults=[{"host": 0, "pause": True, "until": "100us"}]))
     assert sum(int(row["bytes"]) for row in output.table("goodput.csv")) == 64_000
+
+
+@pytest.mark.parametrize("mtu", [1500, 2500, 4200, 9000])
+def test_rdma_beats_no_ideal_where_verbs_cannot_fill_the_mtu(lab, mtu):
+    sizes = [1024, 1100, 1472, 2472, 4097, 4172, 8000, 8972, 17_000, 500_000]
+    flows = [(0, 7, size, 1000 * place) for place, size in enumerate(sizes)]
+    rdma, other = (lab.run(listing(lab, flows, guest, topology=fat_tree(2, 2, 2, rate="10Gbps", mtu=mtu),
+                                   host={"rdma": {}})).table("flows.csv") for guest in ("rdma", "transport"))
+    assert [flow["ideal_ns"] for flow in rdma] == [flow["ideal_ns"] for flow in other]
+    assert all(1 <= int(flow["fct_ns"]) / int(flow["ideal_ns"]) < 1.1 for flow in rdma)
+
+
+def test_an_endless_rdma_flow_outlasts_any_number_of_others(lab):
+    """The players' own list has the ids at which the numbers of queue pairs go round."""
+    ids = [0, 2**23 - 3, 2**24 - 6]
+    rows = "".join(f"{flow},0,1,198.18.0.2,{2**40 if flow == 0 else 1000},{10**12 + 10**6 * place},a\n"
+                   for place, flow in enumerate(ids))
+    (lab.inputs / "own.csv").write_text("flow,src,dst,dst_address,bytes,start_ns,class\n" + rows)
+    player = program("all", "rdma", "{index}", "own.csv", expect="running")
+    output = lab.run(experiment(player, topology=fat_tree(1, 1, 2), host={"rdma": {}}, stop="3ms"))
+    assert [int(row.split(",")[0]) for row in output.text(1, "completions.csv").split()] == ids[1:]
