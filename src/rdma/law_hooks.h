@@ -227,6 +227,7 @@ static inline void law_receive_in_any_order(struct nic_device* d, struct nic_con
   // A probe finds room where no data does, so its answer alone ends no back-off. Flows that lose their
   // packets together then try again apart.
   any->is_answered = in->kind == SR_ANSWER && acknowledged == 0;
+  law_note_answer(d, c);
   if (!any->is_answered) any->probes = any->stalls = 0;
   any->spread = any->is_answered ? gbn_draw(d, c) : 0;
   if (is_ack) {
@@ -340,10 +341,10 @@ static inline void law_probe(struct nic_device* d, struct nic_connection* c) {
   const bool has_tried = law_of(c)->pacer.sent_at >= any->stalled_since;
   if (any->is_answered) any->silent_since = d->now;  // the peer has not been asked since
   any->is_answered = false;
-  any->spread = 0;
+  any->spread = gbn_draw(d, c);  // or probes that were lost together would be so again
   // A peer that answers, but to which no data gets through, is congested. Each retry then lasts twice as
   // long.
-  const bool is_silent = d->now - any->silent_since >= c->timeout;
+  const bool is_silent = !law_is_congested(d, c) && d->now - any->silent_since >= c->timeout;
   if (is_silent || (has_tried && (d->now - any->stalled_since) >> any->stalls >= c->timeout)) {
     any->stalls += !is_silent && any->stalls < 7;
     any->silent_since = any->stalled_since = d->now;

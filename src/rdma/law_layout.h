@@ -11,6 +11,8 @@ struct law_nic {
   int32_t reply_priority;  // negative for the default
   uint32_t state_bytes;    // the law's own in each connection, as a multiple of 8
   uint32_t hears_acks;
+  uint32_t congested_peer;  // the last that answered a probe and had no data to acknowledge,
+  int64_t congested_at;     // and when
   uint64_t settings[];
 };
 

@@ -17,7 +17,8 @@ struct law_any_order {
   int64_t stalled_since;    // or none that shows data getting through
   int32_t probes;           // since data was last known to reach the peer,
   uint8_t stalls;           // and timeouts since then in which it has answered
-  bool is_answered;         // the last probe
+  bool is_answered : 1;     // the last probe
+  bool is_congested : 1;    // or any since data was last known to reach the peer
   uint16_t spread;          // by which the next wait is longer, in 65,536ths
   int64_t shortfall;        // of the packets that were sent, and of which the `ack` hook has not been told
   int32_t untold;           // packets that other replies have acknowledged since the last ACK
@@ -39,6 +40,22 @@ static inline void* law_delivery(struct nic_connection* c) {
 static inline uint8_t law_reply_priority(struct nic_device* d, const struct nic_connection* c) {
   if (law_nic(d)->reply_priority >= 0) return law_nic(d)->reply_priority;
   return c->priority > 6 ? c->priority : 6;
+}
+
+// After any reply. Where an incast's probes are dropped with its data, silence does not show that a peer is
+// gone.
+static inline void law_note_answer(struct nic_device* d, struct nic_connection* c) {
+  struct law_any_order* any = law_delivery(c);
+  any->is_congested = any->is_answered;
+  if (!any->is_answered) return;
+  law_nic(d)->congested_peer = c->peer_address;
+  law_nic(d)->congested_at = d->now;
+}
+
+// By what the peer has last told this connection, or has just told another.
+static inline bool law_is_congested(struct nic_device* d, struct nic_connection* c) {
+  return ((struct law_any_order*)law_delivery(c))->is_congested ||
+         (law_nic(d)->congested_peer == c->peer_address && d->now - law_nic(d)->congested_at < c->timeout);
 }
 
 static inline void law_tell(void (*hook)(const struct law_event*), struct nic_device* d,

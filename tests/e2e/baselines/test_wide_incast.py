@@ -31,3 +31,11 @@ def test_nscc_collapses_only_where_headers_take_the_link_as_in_uet_htsim(lab, se
                              topology=fat_tree(1, 1, 51, rate="25Gbps"), switch=switch, stop="150ms",
                              host={"rdma": {"transport": "nscc"}}), "--threads", 1)
     assert output.summary["flows"]["finished"] in finished
+
+
+@pytest.mark.parametrize("law", ["swift", "nscc"])
+def test_no_pair_runs_out_of_retries_where_probes_overflow_the_queue(lab, law):
+    output = lab.run(listing(lab, [(1 + flow % 40, 0, 9000, 1) for flow in range(10_000)], "rdma", stop="20s",
+                             topology=fat_tree(1, 1, 41, rate="10Gbps"), host={"rdma": {"transport": law}},
+                             switch={"ecn": {"min": "50kB"}, "port_buffer": "200kB"}), "--threads", 1)
+    assert output.summary["flows"]["finished"] == 10_000
