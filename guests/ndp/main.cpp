@@ -79,7 +79,7 @@ class Ndp : public Transport<Outbound, Pulled> {
     if (header.kind == Kind::kProbe) in.demand = std::max(in.demand, in.sent + in.missing());
     if (in.needs_ack()) send_ack(in, now);
     if (line_.empty()) next_pull_ = next_pull_.at_least(now);
-    join_line(in);
+    join_line(in, now);
   }
 
   void send_ack(Pulled& in, Nanos now) {
@@ -87,8 +87,10 @@ class Ndp : public Transport<Outbound, Pulled> {
   }
 
   // Each arrival, whole or trimmed, earns one pull, as long as the sender has a use for it.
-  void join_line(Pulled& in) {
-    if (in.in_line || in.credit >= std::min(in.sent + in.window, in.demand)) return;
+  void join_line(Pulled& in, Nanos now) {
+    // A host that cannot keep up with its link would only pull more to drop. Then all flows share one window.
+    const uint32_t window = now < has_dropped_until_ ? (in.window - 1) / inbound_.size() + 1 : in.window;
+    if (in.in_line || in.credit >= std::min(in.sent + window, in.demand)) return;
     in.in_line = true;
     line_.push_back(in.flow->id);
   }
@@ -101,7 +103,7 @@ class Ndp : public Transport<Outbound, Pulled> {
       in.in_line = false;
       ++in.credit;
       send_ack(in, now);
-      join_line(in);
+      join_line(in, now);
       next_pull_ = next_pull_ + endpoint_.packet_time();
     }
     return std::min(send_in_turn(now, [](Outbound&) {}), line_.empty() ? kNever : next_pull_.whole);
