@@ -102,6 +102,21 @@ def test_ndp_waits_no_timeout_for_what_its_own_socket_has_dropped(lab):
     assert output.summary["counters"]["drops_socket_full"] > 0 and max(times(output)) < 1e6
 
 
+def test_ndp_pulls_no_more_than_an_overloaded_receiver_can_take(lab):
+    output = lab.run(experiment(player("ndp"), topology=fat_tree(1, 1, 17, latency="5us"),
+                                host={"socket_buffer": "100kB", "packet_cost": "500ns"},
+                                switch={"trim": {}, "port_buffer": "40kB"},
+                                traffic=write_flows(lab, [f"{src},0,2000000,100000" for src in range(1, 17)])))
+    assert 0 < output.summary["counters"]["drops_socket_full"] < 16 * 2_000_000 / 4096
+
+
+def test_linuxs_byte_queue_limits_hold_up_no_first_flow(lab):
+    output = lab.run(experiment(player("transport"), topology=fat_tree(1, 1, 9, rate="800Gbps", latency="1us"),
+                                host={"stack": "linux"}, switch={"port_buffer": "1GB"},
+                                traffic=write_flows(lab, [f"{src},0,4000000,100000" for src in range(1, 9)])))
+    assert max(times(output)) < 1.2 * 8 * 4_000_000 / 100
+
+
 def test_sctp_reads_while_linux_has_no_room_for_its_sends(lab):
     rows = [f"{src},{dst},2000000,0" for src in range(8) for dst in range(8) if src != dst]
     output = lab.run(experiment(player("sctp"), topology=fat_tree(1, 1, 8), host={"stack": "linux"},

@@ -79,21 +79,26 @@ void configure_ipv6(const char* interface) {
   set("accept_ra", "0");
 }
 
-// A byte queue limit opens when its queue has run dry, which it never sees behind a long tx_delay.
+// A byte queue limit grows from nothing to what leaves between two interrupts, as a machine's has done long
+// before any experiment. It opens when its queue has run dry, which it never sees behind a long tx_delay.
 void open_queue_limits(const HostConfig& host, uint32_t nic, Duration interrupt_delay) {
-  const Duration delay = host.net.tx_delay + host.spreads.tx_delay.most();
-  if (delay == Duration{}) return;
-  const int64_t bytes = (delay + std::min(delay, 2 * interrupt_delay)) / host.link_rates[nic].time_for(1);
-  char value[16] = {};
-  (Text() << std::min<int64_t>(bytes, host.net.nic_queue_bytes)).view().copy(value, sizeof value - 1);
-  for (uint32_t queue = 0; queue < LIBRARY_QUEUES; ++queue) {
-    char path[80] = {};
-    (Text() << "/sys/class/net/" << kInterfaceNames[nic] << "/queues/tx-" << queue
-            << "/byte_queue_limits/limit_min")
+  const auto set = [&](const char* name, Duration time) {
+    char value[16] = {};
+    (Text() << std::min<int64_t>(time / host.link_rates[nic].time_for(1), host.net.nic_queue_bytes))
         .view()
-        .copy(path, sizeof path - 1);
-    write_setting({path, value});
-  }
+        .copy(value, sizeof value - 1);
+    for (uint32_t queue = 0; queue < LIBRARY_QUEUES && time != Duration{}; ++queue) {
+      char path[80] = {};
+      (Text() << "/sys/class/net/" << kInterfaceNames[nic] << "/queues/tx-" << queue << "/byte_queue_limits/"
+              << name)
+          .view()
+          .copy(path, sizeof path - 1);
+      write_setting({path, value});
+    }
+  };
+  const Duration delay = host.net.tx_delay + host.spreads.tx_delay.most();
+  set("limit", interrupt_delay);
+  set("limit_min", delay + std::min(delay, 2 * interrupt_delay));
 }
 
 std::string_view take_word(std::string_view& text, std::string_view between) {
