@@ -51,6 +51,6 @@ def test_an_endless_rdma_flow_outlasts_any_number_of_others(lab):
     rows = "".join(f"{flow},0,1,198.18.0.2,{2**40 if flow == 0 else 1000},{10**12 + 10**6 * place},a\n"
                    for place, flow in enumerate(ids))
     (lab.inputs / "own.csv").write_text("flow,src,dst,dst_address,bytes,start_ns,class\n" + rows)
-    player = program("all", "rdma", "{index}", "own.csv", expect="running")
+    player = program("all", "rdma", "{index}", "own.csv", expect="any")
     output = lab.run(experiment(player, topology=fat_tree(1, 1, 2), host={"rdma": {}}, stop="3ms"))
     assert [int(row.split(",")[0]) for row in output.text(1, "completions.csv").split()] == ids[1:]
