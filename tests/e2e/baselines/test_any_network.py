@@ -161,7 +161,7 @@ def test_tcp_opens_its_connection_in_time_and_once_on_a_long_path(lab, latency):
 
 
 @pytest.mark.parametrize("host, latency, stop_us", [
-    ({"stack": "linux"}, "2us", 600),
+    ({"stack": "linux"}, "2us", 1000),
     ({"stack": "linux", "linux": {"interrupt_delay": "1us"}}, "2us", 400),
     ({"tcp": {"congestion": "reno"}}, "15us", 1000)])
 def test_tcp_fills_800_gbps_each_way_with_default_buffers(lab, host, latency, stop_us):

@@ -103,15 +103,16 @@ def test_ndp_waits_no_timeout_for_what_its_own_socket_has_dropped(lab):
 
 
 def test_ndp_pulls_no_more_than_an_overloaded_receiver_can_take(lab):
+    rows = [f"{src},0,2000000,100000" for src in range(1, 17)]
     output = lab.run(experiment(player("ndp"), topology=fat_tree(1, 1, 17, latency="5us"),
                                 host={"socket_buffer": "100kB", "packet_cost": "500ns"},
-                                switch={"trim": {}, "port_buffer": "40kB"},
-                                traffic=write_flows(lab, [f"{src},0,2000000,100000" for src in range(1, 17)])))
+                                switch={"trim": {}, "port_buffer": "40kB"}, traffic=write_flows(lab, rows)))
     assert 0 < output.summary["counters"]["drops_socket_full"] < 16 * 2_000_000 / 4096
 
 
 def test_linuxs_byte_queue_limits_hold_up_no_first_flow(lab):
-    output = lab.run(experiment(player("transport"), topology=fat_tree(1, 1, 9, rate="800Gbps", latency="1us"),
+    rack = fat_tree(1, 1, 9, rate="800Gbps", latency="1us")
+    output = lab.run(experiment(player("transport"), topology=rack,
                                 host={"stack": "linux"}, switch={"port_buffer": "1GB"},
                                 traffic=write_flows(lab, [f"{src},0,4000000,100000" for src in range(1, 9)])))
     assert max(times(output)) < 1.2 * 8 * 4_000_000 / 100

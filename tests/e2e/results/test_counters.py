@@ -257,12 +257,13 @@ def test_counters_that_are_renamed_into_place_are_their_movers(lab, first, secon
 def test_only_the_programs_that_could_send_datagrams_owe_their_counters(lab, first, second, expected):
     def bash(code):
         code = code.replace("$SEND", "echo > /dev/udp/198.18.0.2/9")
-        return program(0, "bash", "-c", code.replace("$REPORT", "echo retransmissions,1 >>program_counters.csv"))
+        code = code.replace("$REPORT", "echo retransmissions,1 >> program_counters.csv")
+        return program(0, "bash", "-c", code)
     output = lab.run(experiment(bash(first), bash(second), program(1, "sleep", "1")))
     assert output.summary["counters"]["retransmissions"] == expected
 
 
 def test_a_link_that_is_down_names_its_drops_in_any_order_of_faults(lab):
-    faults = [{"link": "h0<>tor0", "loss": "50%"}, {"link": "h0<>tor0", "down": True}]
+    faults = [{"link": "h1>tor0", "loss": "50%"}, {"link": "h1>tor0", "down": True}]
     counters = lab.run(one_flow(lab, "minimal", faults=faults, stop="1ms")).summary["counters"]
     assert counters["drops_link_down"] > 0 == counters["drops_link_loss"]

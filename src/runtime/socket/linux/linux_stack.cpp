@@ -79,7 +79,7 @@ void configure_ipv6(const char* interface) {
   set("accept_ra", "0");
 }
 
-// A byte queue limit grows from nothing to what leaves between two interrupts, as a machine's has done long
+// A byte queue limit grows from nothing to what leaves in two interrupt delays, as a real one has done long
 // before any experiment. It opens when its queue has run dry, which it never sees behind a long tx_delay.
 void open_queue_limits(const HostConfig& host, uint32_t nic, Duration interrupt_delay) {
   const auto set = [&](const char* name, Duration time) {
@@ -97,7 +97,7 @@ void open_queue_limits(const HostConfig& host, uint32_t nic, Duration interrupt_
     }
   };
   const Duration delay = host.net.tx_delay + host.spreads.tx_delay.most();
-  set("limit", interrupt_delay);
+  set("limit", 2 * interrupt_delay);
   set("limit_min", delay + std::min(delay, 2 * interrupt_delay));
 }
 
