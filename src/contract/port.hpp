@@ -3,7 +3,6 @@
 // A host's state is one sparse block of shared memory. Its processes map all of it, at an address that
 // depends on the host's id alone, so ordinary pointers work there and survive a restore. The worker touches
 // only the regions named here and believes nothing that it reads: a guest may have scribbled on any of it.
-//
 // The two sides take turns. In one *activation* the worker fills in a horizon and the arrivals before it; the
 // host does everything that comes before the horizon, lists what left it, and says when it next has work.
 // In between it may *pause* to have a full list emptied or a question answered, which takes no virtual time.
