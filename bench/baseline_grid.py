@@ -91,7 +91,7 @@ class Cell:
         least_us = max(busy_us, trip_us / 2 + packets * self.packet_us)
         if self.pattern != "mixed":
             least_us = busy_us + trip_us / 2
-        # Linux's byte queue limit starts at nothing and doubles with each interrupt, at each priority.
+        # Linux gets some interrupts in which to reach the link's rate.
         most_us = least_us + 2 * INTERRUPT_US[self.stack] * self.packets_per_interrupt.bit_length()
         if self.guest == "hpcc":  # it takes up what another flow leaves after five additive steps
             is_slowed = len(flows) > 1 and busy_us > self.trip_us(flows[0][0])
