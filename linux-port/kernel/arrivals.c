@@ -9,6 +9,7 @@
 #include <linux/filter.h>
 #include <linux/hashtable.h>
 #include <net/gso.h>
+#include <net/sch_generic.h>
 #include <net/sock.h>
 #include "library.h"
 
@@ -30,6 +31,7 @@ struct followed {
 	enum library_stage stage;
 	bool met_lock; /* its socket was locked, so it went to the backlog */
 	bool is_kept; /* as far as the host knows */
+	bool is_mirrored; /* tc has copied it, and the buffer has not been dropped or stolen since */
 };
 
 static unsigned int marked;
@@ -131,6 +133,16 @@ bool __wrap_skb_try_coalesce(struct sk_buff *to, struct sk_buff *from, bool *sto
 	return is_joined;
 }
 
+/* For a buffer that ends unused: whether it is tc's copy of one that goes on, or that a socket has. */
+bool library_leaves_original(const struct sk_buff *skb)
+{
+	struct followed *packet = find(skb);
+
+	if (packet && packet->skb == skb)
+		packet->is_mirrored = false;
+	return packet && packet->is_mirrored;
+}
+
 /* SCTP makes a copy for each chunk of data that it takes. */
 struct sk_buff *__wrap_skb_clone(struct sk_buff *skb, gfp_t flags)
 {
@@ -140,6 +152,8 @@ struct sk_buff *__wrap_skb_clone(struct sk_buff *skb, gfp_t flags)
 	if (IS_ENABLED(CONFIG_IP_SCTP) && copy && (stage == LIBRARY_IN_SCTP || stage == LIBRARY_USED_BY_SCTP) &&
 	    library_tell_of_chunk(skb))
 		advance(skb, LIBRARY_USED_BY_SCTP);
+	if (skb_at_tc_ingress(skb) && stage == LIBRARY_ON_ITS_WAY && !skb_dst(skb))
+		find(skb)->is_mirrored = !skb_shared(skb); /* or else the copy takes its place */
 	return copy;
 }
 

@@ -198,7 +198,7 @@ static void on_drop(void *unused, struct sk_buff *skb, void *place, enum skb_dro
 {
 	bool was_full = listener_was_full(), was_on_its_way = library_unfollow(skb) == LIBRARY_ON_ITS_WAY;
 
-	if (!library_is_received(skb))
+	if (!library_is_received(skb) || (IS_ENABLED(CONFIG_NET_XGRESS) && library_leaves_original(skb)))
 		return;
 	if (IS_ENABLED(CONFIG_IP_SCTP))
 		library_forget_if_chunk(skb);
@@ -213,8 +213,11 @@ static void on_drop(void *unused, struct sk_buff *skb, void *place, enum skb_dro
 static void on_consume(void *unused, struct sk_buff *skb, void *place)
 {
 	enum library_stage stage = library_unfollow(skb);
+	bool was_full = listener_was_full();
 
-	if (listener_was_full() && library_is_received(skb))
+	if (IS_ENABLED(CONFIG_NET_XGRESS) && (was_full || stage == LIBRARY_ON_ITS_WAY) && library_leaves_original(skb))
+		return;
+	if (was_full && library_is_received(skb))
 		library_judge(skb, LIBRARY_SOCKET_FULL);
 	else if (IS_ENABLED(CONFIG_IP_SCTP) && stage == LIBRARY_IN_SCTP)
 		library_judge_sctp(skb);

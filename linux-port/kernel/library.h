@@ -81,6 +81,7 @@ bool library_is_received(const struct sk_buff *skb);
 unsigned int library_number_of(const struct sk_buff *skb);
 void library_follow(struct sk_buff *skb);
 enum library_stage library_unfollow(const struct sk_buff *skb);
+bool library_leaves_original(const struct sk_buff *skb);
 void library_tell_of_kept(unsigned int judged);
 
 /* closed_drops.c */

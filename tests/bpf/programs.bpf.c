@@ -111,6 +111,15 @@ SEC("tc") int tc_copier(struct __sk_buff* packet) {
   return TC_ACT_OK;
 }
 
+// Each datagram's copy comes by again, and is dropped.
+SEC("tc") int tc_doubler(struct __sk_buff* packet) {
+  if (packet->mark != 0) return TC_ACT_SHOT;
+  packet->mark = 1;
+  bpf_clone_redirect(packet, packet->ifindex, BPF_F_INGRESS);
+  packet->mark = 0;
+  return TC_ACT_OK;
+}
+
 SEC("tc") int tc_wall(struct __sk_buff* packet) { return TC_ACT_SHOT; }
 
 SEC("xdp") int xdp_to_socket(struct xdp_md* frame) {

@@ -100,6 +100,16 @@ def test_a_copy_that_is_dropped_on_its_way_out_leaves_its_original_delivered(lab
     assert output.table("unsent.csv") == [{"host": "0", "dropped": "500"}]
 
 
+@pytest.mark.parametrize("reader, taken", [("./drive sieve xdp 0", 500), ("sleep 0.01", 0)])
+def test_an_arrivals_fate_is_its_own_and_not_that_of_its_copy_for_ingress(lab, reader, taken):
+    script = f"""bpftool prog loadall programs.bpf.o /sys/fs/bpf/all; tc qdisc add dev eth0 clsact
+                 tc filter add dev eth0 ingress bpf da pinned /sys/fs/bpf/all/tc_doubler; {reader}"""
+    output = lab.run(experiment(shell(0, script), *senders(random.Random(1), "send", [1], 500),
+                                host=with_bpf()))
+    assert not taken or sum(report(output, 0, "lost")["received"]) == taken
+    assert len([row for row in output.table("drops.csv.zst") if row["place"] == "h0"]) == 500 - taken
+
+
 @pytest.mark.parametrize("hook", ["xdp", "generic"])
 def test_xdp_fills_a_queue_of_its_own_and_the_host_still_sends(lab, hook):
     """The link takes 1.3 ms for a full queue, and 12 ms for all that comes."""
