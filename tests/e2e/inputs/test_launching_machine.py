@@ -1,4 +1,5 @@
 """Guests get what the launching machine and its shell would have given."""
+import itertools
 import os
 import subprocess
 
@@ -184,6 +185,22 @@ def test_a_machine_that_nothing_else_names_knows_its_software_by_its_statuses(la
 def test_a_system_file_that_a_script_names_is_known_on_any_machine(lab, machine, seen):
     status, output = resume_on(lab, machine, "cat /opt/tool/version")
     assert (status, output.text(0)) == (0 if seen else 1, seen)
+
+
+@needs_root
+def test_not_by_a_date_that_another_machines_file_has_too(lab):
+    def launch(*words):
+        while len({(lab.path / at / "tool/version").stat().st_ctime_ns for at in "ab"}) > 1:
+            for at in "ab":
+                os.utime(lab.path / at / "tool/version", (1, 1))
+            if next(attempts) == 100:
+                pytest.skip("this kernel dates every change apart")
+        return on(lab, "mount --bind a /opt", *words)
+
+    attempts = itertools.count()
+    output = begun(lab, "cat /opt/tool/version", launch, **{"a/tool/version": "A", "b/tool/version": "B"})
+    assert on(lab, "mount --bind b /opt", "resume", "out", *ONE).wait(PATIENCE_S) == 1
+    assert "another machine" in output.summary["reason"]
 
 
 @needs_root
