@@ -183,6 +183,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [The standby](the-standby.md)
 - [Riding out a cut](riding-out-cuts.md)
 - [The fault check](fault-check.md)
+- [Loose ends of machines](loose-ends-of-machines.md)
 - [Choosing how many machines a run uses](choosing-the-size.md)
 - [Predicting a run](predicting-a-run.md)
 - [Sharing a machine among the runs of a sweep](sweeps.md)

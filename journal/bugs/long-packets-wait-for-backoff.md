@@ -8,4 +8,4 @@
 - **Cost:** One packet a second during such a loss.
 
 That left kernels before 6.15, and packets that the accepting end's own firewall drops, which count as probes. There the leg now turns deaf by `IP_MINTTL`, which any user may set, so the dialer makes a new one.
-Unlike the filter it also drops a reset and the answer to a try that got through, so it comes last, and can cost 2.5 s. The test is the case `[own firewall]`. No kernel before 6.15 was at hand.
+Unlike the filter it also drops a reset and the answer to a try that got through, so it comes last, and can cost 2.5 s. The test is `test_so_is_such_a_loss_in_the_own_firewall_of_an_ordinary_user`. The same loss at the coordinator was ridden out before too. No kernel before 6.15 was at hand.

@@ -7,6 +7,8 @@
 - **Test:** `tests/cluster/capacity_test.cpp`, `so_does_one_with_a_few_very_large_hosts`, and the known bug's script
 - **Cost:** Up to 20 more recoveries before a run on several workers aborts. Hosts are then apart from their switches, which is slow.
 
+On three real workers that could each hold one of three large neighbours, the run had aborted. It now completes after one parting, whether guests or whole workers are killed.
+
 A model of the dealing alone, on over 200 drawn clusters that no stretch fitted, failed so often within 20 tries:
 
 | Room over the need | Weights times 1.5 | 2 | 4 |

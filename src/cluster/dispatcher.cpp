@@ -61,7 +61,7 @@ void Dispatcher::tick(WallDuration elapsed) {
     Attempt& attempt = attempts_.at(entry.first);
     attempt.run->tick(elapsed);
     hand_over(attempt);
-    if (const Coordinator* coordinator = attempt.run->coordinator()) observe(entry.first, *coordinator);
+    if (Coordinator* coordinator = attempt.run->coordinator()) observe(entry.first, *coordinator);
     if (const bool waits = scheduler_.is_stranded(entry.first); std::exchange(attempt.waits, waits) != waits)
       batch_.on_wait(entry.first, waits);
     if (attempt.run->outcome()) conclude(entry.first, *attempt.run);
@@ -81,7 +81,8 @@ void Dispatcher::hand_over(Attempt& attempt) {
   }
 }
 
-void Dispatcher::observe(JobId job, const Coordinator& coordinator) {
+void Dispatcher::observe(JobId job, Coordinator& coordinator) {
+  if (scheduler_.has_last_try(job)) coordinator.expect_no_others();
   for (const auto& [worker, member] : coordinator.workers().members()) {
     if (!member.complaint.empty()) scheduler_.on_unfit(job, worker, member.complaint);
   }

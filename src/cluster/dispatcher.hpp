@@ -65,7 +65,7 @@ class Dispatcher final : private Scheduler::Orders, private DiskReader {
   bool has_left_records(WorkerId worker) const override;
 
   void hand_over(Attempt& attempt);
-  void observe(JobId job, const Coordinator& coordinator);
+  void observe(JobId job, Coordinator& coordinator);
   void conclude(JobId job, Run& run);
 
   Run::Surroundings surroundings_;

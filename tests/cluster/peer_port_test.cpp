@@ -134,7 +134,10 @@ TEST_F(PeerPort, gives_up_a_link_whose_bytes_never_leave) {
   stream.watch([on](int socket) { setsockopt(socket, IPPROTO_TCP, TCP_CORK, &on, sizeof on); });
   stream.queue("held");
   stream.flush();
-  for (int second = 0; second < 60; ++second) dialer->tick(1s, 0);
+  for (int second = 0; second < 59; ++second) dialer->tick(1s, second);
+  EXPECT_FALSE(dialer->is_stalled()) << "its frames must be taking a detour";
+  dialer->tick(1s, 58);
+  EXPECT_TRUE(dialer->is_stalled());
   EXPECT_FALSE(is_given_up);
   for (int second = 0; second < 2; ++second) dialer->tick(1s, 0);
   EXPECT_TRUE(is_given_up);

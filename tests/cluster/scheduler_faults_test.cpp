@@ -73,6 +73,19 @@ TEST_F(SchedulerFaults, a_run_that_loses_its_machine_is_given_up_only_if_it_does
   }
 }
 
+TEST_F(SchedulerFaults, a_run_that_aborts_at_a_loss_gets_all_machines_though_it_had_been_lent_another) {
+  start(3, 0, 1);
+  ASSERT_THAT(next_crew(), testing::ElementsAre(0));
+  scheduler_->on_lost(0);
+  ASSERT_THAT(next_crew(), testing::SizeIs(1));
+  ASSERT_TRUE(scheduler_->on_end(job_, {Outcome::Status::kAborted}));
+  EXPECT_THAT(next_crew(), testing::SizeIs(2));
+  join(0);
+  EXPECT_THAT(next_crew(), testing::ElementsAre(0));
+  scheduler_->on_lost(0);
+  EXPECT_FALSE(scheduler_->on_end(job_, {Outcome::Status::kAborted}));
+}
+
 TEST_F(SchedulerFaults, a_run_counts_as_waiting_while_it_has_no_machine) {
   start(1, 1, 1);
   next_crew();

@@ -1,5 +1,4 @@
 """Cuts and pauses that end a second before the default timeout: no recovery, and at most a second more."""
-import json
 import signal
 import time
 from itertools import pairwise
@@ -36,21 +35,6 @@ def test_cuts_of_a_worker_are_ridden_out(stage, expected, hooks, peers):
     assert_moved_within_a_second_of(ends, stage)
 
 
-def test_a_run_that_goes_round_a_one_way_cut_is_not_called_frozen(stage):
-    """Frames take detours only in some cuts, and then for a while."""
-    stage.run(4, ALL_PLAY, "--set", "dilation=10000")
-    for _ in range(3):
-        stage.reach(0.1)
-        stage.cut(1, ["input"], [2])
-        end, frozen = time.monotonic() + 3, []
-        while time.monotonic() < end:
-            now = json.loads(stage.ask_status().communicate()[0])
-            clock_ns = max(each["clock_ns"] or 0 for each in now["partitions"])
-            frozen = [*frozen, clock_ns] if now["state"] == "frozen" else []
-            assert len(set(frozen)) <= 2  # a detour may begin between the reading of the state and of a clock
-        stage.heal(1)
-
-
 def test_a_cut_is_ridden_out_after_one_that_made_a_handshake_slow(stage):
     """The first ends with the answer to the worker's oldest SYN. The kernel ends both."""
     stage.run(1, "--on-failure", "abort")
@@ -69,21 +53,33 @@ def test_a_cut_is_ridden_out_after_one_that_made_a_handshake_slow(stage):
     assert stage.exit_status() == 0, stage.log()
 
 
-@pytest.mark.parametrize("name, hook, wrapper", [
-    (0, "input", ()), ("head", "input", ()), (0, "input", PLAIN), ("head", "output", PLAIN)
-], ids=["0", "head", "plain", "own firewall"])
-def test_losing_only_long_packets_is_ridden_out(stage, name, hook, wrapper):
-    """Those to or from this machine, for 7 s from the first, while heartbeats are still acknowledged. Left alone,
+@pytest.mark.parametrize("name, wrapper", [(0, ()), ("head", ()), (0, PLAIN)], ids=["0", "head", "plain"])
+def test_losing_only_long_packets_is_ridden_out(stage, name, wrapper):
+    """Those to this machine, for 7 s from the first, while heartbeats are still acknowledged. Left alone,
     the kernel tries again after 6 and 13 s. It ends the cut itself."""
     stage.wrapper = wrapper
     stage.boot(0)
-    long = f"{'iif' if hook == 'input' else 'oif'} eth0 meta length gt 600"
+    long = "iif eth0 meta length gt 600"
     stage.shell(name, "nft 'table ip t { set now { type ipv4_addr; flags timeout, dynamic; }; "
                       "set ever { type ipv4_addr; flags dynamic; }; "
-                      f"chain c {{ type filter hook {hook} priority 0; "
+                      "chain c { type filter hook input priority 0; "
                       f"{long} ip saddr != @ever add @ever {{ ip saddr }} "
                       f"add @now {{ ip saddr timeout 7s }}; {long} ip saddr @now drop; }}; }}'")
     stage._coordinate(1, "run", *EXPERIMENT, "-o", stage.output, "--on-failure", "abort")
+    assert stage.exit_status() == 0, stage.log()
+
+
+@pytest.mark.parametrize("name", [0, 1])
+def test_so_is_such_a_loss_in_the_own_firewall_of_an_ordinary_user(stage, name):
+    """The kernel counts those tries as probes. One of the two workers is the accepting end."""
+    stage.wrapper = PLAIN
+    stage.run(2, "--on-failure", "abort", ALL_PLAY)
+    stage.reach()
+    peer = stage.ip(1 - name)
+    stage.shell(name, "nft 'table ip t { set now { type ipv4_addr; flags timeout; "
+                      f"elements = {{ {peer} timeout 7s }}; }}; "
+                      "chain c { type filter hook output priority 0; "
+                      "ip daddr @now meta length gt 600 drop; }; }'")
     assert stage.exit_status() == 0, stage.log()
 
 

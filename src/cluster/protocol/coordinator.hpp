@@ -84,6 +84,8 @@ class Coordinator final : public Borrower, private Committer::Listener {
   void expect(uint32_t workers) {
     if (workers_.assigned().empty()) moves_.want_workers(workers);
   }
+  // In a sweep: a worker that it leaves out is not replaced, and does not come back.
+  void expect_no_others() { has_no_others_ = true; }
 
   // While something that only the caller knows of holds the run up, its clocks stand.
   void set_hindered(bool is_hindered) { is_hindered_ = is_hindered; }
@@ -228,6 +230,7 @@ class Coordinator final : public Borrower, private Committer::Listener {
   enum class Ledger : uint8_t { kUnchecked, kBeingChecked, kWhole, kLacking };
   Ledger ledger_ = Ledger::kUnchecked;  // in this roll call
   bool is_hindered_ = false;
+  bool has_no_others_ = false;
   bool awaits_vote_ = false;            // to order the next epoch
   std::string last_cause_;              // of a failure
   std::optional<PartitionId> culprit_;  // whose worker that was, if it was one's

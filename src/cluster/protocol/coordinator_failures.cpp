@@ -125,10 +125,10 @@ bool Coordinator::is_quicker_without(const std::set<WorkerId>& silent, WallDurat
   return left_s > 0;
 }
 
-// If this failure could end the run, or take its last worker.
+// If this failure could end the run, or take a worker that it cannot do without.
 bool Coordinator::part_hosts_at_last(WorkerId worker, bool is_lost) {
-  const bool is_last =
-      workers_.usable().size() == 1 && workers_.members().at(worker).strikes + 1 >= RunWorkers::kStrikesMax;
+  const bool is_last = (has_no_others_ || workers_.usable().size() == 1) &&
+                       workers_.members().at(worker).strikes + 1 >= RunWorkers::kStrikesMax;
   return has_run_ && (moves_.is_parting() || attempts_.has_one_try_left() || is_last) &&
          moves_.part_hosts(worker, is_lost);
 }

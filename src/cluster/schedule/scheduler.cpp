@@ -92,6 +92,7 @@ void Scheduler::on_lost(WorkerId worker) {
       if (seat.machine != found->first || (seat.worker != worker && !machine.workers.empty())) return false;
       vacate(seat);
       attempt.forget_pace();
+      attempt.has_lost_worker = attempt.has_started;
       return true;
     });
   }
@@ -278,7 +279,8 @@ bool Scheduler::on_end(JobId id, const Outcome& outcome) {
   const bool may_go_on =
       outcome.status == Status::kRefused || (outcome.status == Status::kAborted && settings_.retries);
   if (may_go_on && !job.needs_all &&
-      (attempt.was_refused || (is_stranded && (job.retries++ < kRetriesMax || try_again_on_all(id))))) {
+      (attempt.was_refused || (is_stranded && job.retries++ < kRetriesMax) ||
+       (attempt.has_lost_worker && outcome.status == Status::kAborted && try_again_on_all(id)))) {
     job.refusal = outcome;
     queue_.insert(place_of(id));
     return true;
@@ -309,11 +311,14 @@ bool Scheduler::try_again_alone(JobId id) {
   return true;
 }
 
+uint32_t Scheduler::widest(JobId job) const {
+  return std::min<uint64_t>({records_.size(), settings_.machines_max, jobs_[job].demand.hosts});
+}
+
 // And then it may be too large for any of them.
 bool Scheduler::try_again_on_all(JobId id) {
   Job& job = jobs_[id];
-  const auto most = std::min<uint64_t>({records_.size(), settings_.machines_max, job.demand.hosts});
-  if (settings_.each > 0 || job.width_failed >= most) return false;
+  if (settings_.each > 0 || job.width_failed >= widest(id)) return false;
   job.needs_all = true;
   job.refused_by.clear();
   lift_bars(id);

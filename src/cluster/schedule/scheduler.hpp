@@ -105,7 +105,10 @@ class Scheduler {
   // Its hosts have started, or been restored, at that virtual time. Progress counts from there, replays too.
   void on_running(JobId job, double reached_s);
   void on_progress(JobId job, double reached_s);
-  void on_commit(JobId job) { jobs_[job].retries = 0; }
+  void on_commit(JobId job) {
+    jobs_[job].retries = 0;
+    running_.at(job).has_lost_worker = false;
+  }
   void on_memory(WorkerId worker, uint64_t used_bytes);
 
   // It has had to recover, perhaps because it was killed for its memory.
@@ -126,6 +129,7 @@ class Scheduler {
   Progress progress() const;
   // It has started, and has since been left with no machine to work on.
   bool is_stranded(JobId job) const { return running_.at(job).is_stranded(); }
+  bool has_last_try(JobId job) const { return jobs_[job].needs_all; }
 
  private:
   struct Seat {
@@ -146,6 +150,7 @@ class Scheduler {
     std::vector<Seat> seats;
     bool has_started = false;
     bool was_refused = false;
+    bool has_lost_worker = false;  // since its last commit
     bool is_evicted = false;
     bool is_finished = false;
     bool is_moving = false;  // it has yet to leave the slow machine
@@ -211,6 +216,7 @@ class Scheduler {
   void lift_bars(JobId job);
   bool try_again_alone(JobId job);
   bool try_again_on_all(JobId job);
+  uint32_t widest(JobId job) const;  // with all machines that have ever joined
   void give_up(JobId job, const Outcome& outcome);
   bool may_get_more() const;  // machines, so that no run is given up yet
   bool expects_more() const;  // and so soon that runs are held back for them

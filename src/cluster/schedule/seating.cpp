@@ -124,6 +124,7 @@ void Scheduler::go_ahead(JobId job, Attempt& attempt) {
   if (!attempt.has_started) {
     if (std::ranges::count(attempt.seats, true, &Seat::is_granted) < attempt.width) return;
     attempt.has_started = true;
+    if (jobs_[job].needs_all) attempt.width = widest(job);  // it may just have killed some
     orders_.start(job, attempt.width);
   }
   for (Seat& seat : attempt.seats) {
