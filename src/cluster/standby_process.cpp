@@ -154,8 +154,8 @@ class StandbyProcess final : private Follower::Network {
 
   Note answer(transport::Service service, const Note& question) {
     if (service == transport::Service::kFollow) return note::Wait{.is_from_standby = true};
-    const bool is_resume = std::get<note::Rival>(question).term.number == 0;
-    return is_resume ? follower_.answer_resume() : note::Rival{};
+    const auto& [term, meant] = std::get<note::Rival>(question);
+    return term.number == 0 ? follower_.answer_resume(meant) : note::Rival{};
   }
 
   void tick(WallDuration elapsed) {

@@ -76,7 +76,8 @@ void StandbyLink::ask(const std::string& place, transport::Service service) {
   };
   connection->dial(transport::NetAddress::parse(place), service,
                    has_token ? surroundings_.token : token_of_run(leader_.claim().run), kDialPatience);
-  connection->send(encode(Note{note::Rival{leader_.claim()}}));
+  connection->send(
+      encode(Note{note::Rival{leader_.claim(), place == leader_.rival() ? leader_.last_standby() : 0}}));
 }
 
 void StandbyLink::on_answer(const std::string& place, const Note& answer) {

@@ -238,13 +238,14 @@ void Follower::take_over_if_due() {
   store_office();
 }
 
-Note Follower::answer_resume() {
+Note Follower::answer_resume(uint64_t meant) {
   const WallDuration now = executor_.now();
   if (!asked_at_ || now - *asked_at_ > kVotingTime) asked_at_ = now;
   const bool has_ended = state_.is<Decided>() && state_.in<Decided>()->end;
   if (!has_ended && (has_won() || (state_.is<Welcomed>() && interregnum_.last_heard > *asked_at_)))
     return note::Rival{office_.term};
   if (!state_.is<Welcomed, Decided>() && (!ballot_ || now - *left_at_ > kVotingTime)) {
+    if (meant != settings_.id) return note::Rival{};
     end({Outcome::Status::kAborted, "a `resume` with another token goes on with the run"});
     state_.in<Decided>()->is_replaced = true;
   }

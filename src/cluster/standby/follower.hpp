@@ -88,8 +88,8 @@ class Follower {
   void end(Outcome outcome);
 
   // To a `resume` with another token: the term under which the run goes on here. If it cannot, this standby
-  // ends. Until that is known and done, the answer is to ask again.
-  Note answer_resume();
+  // ends, if it is the one that is `meant`. Until that is known and done, the answer is to ask again.
+  Note answer_resume(uint64_t meant);
 
   RunId run() const { return office_.term.run; }
   RunPolicy policy() const;

@@ -136,7 +136,7 @@ std::optional<Note> Leader::objection_to(const note::Follow& follow, bool is_rea
 
 void Leader::welcome(const note::Follow& follow) {
   link_ = Link{};
-  standby_ = follow.standby;
+  office_.standby = standby_ = follow.standby;
   office_.rival = follow.address;
   office_.term.number = std::max(office_.term.number, 1U);
   if (!end_) store_office();

@@ -67,6 +67,7 @@ class Leader final : private PoolWarden {
   // A `resume` has none until it has asked its rival.
   Term claim() const { return is_asking_ ? Term{office_.term.run} : office_.term; }
   const std::string& rival() const { return office_.rival; }
+  uint64_t last_standby() const { return office_.standby; }
   // The run waits for on_rival() from each of these.
   std::set<std::string> places_to_ask() const {
     return inquiry_ ? inquiry_->places : std::set<std::string>();

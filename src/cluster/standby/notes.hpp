@@ -27,10 +27,12 @@ namespace slowlight {
 struct Office {
   Term term;
   std::string rival;  // where the other of the two listens
+  // A coordinator's last, as in note::Follow. That is a secret, so it has a closed file of its own.
+  uint64_t standby = 0;
   void serialize(auto& archive) { archive(term, rival); }
 
-  static Office in(ReadableDisk& ledger) { return load_record<Office>(ledger, "term").value_or(Office{}); }
-  void store(Disk& ledger) const { mend_file(ledger, "term", seal(encode(*this))); }
+  static Office in(ReadableDisk& ledger);
+  void store(Disk& ledger) const;
 };
 
 // What a standby needs to go on as the coordinator would have.
@@ -141,7 +143,8 @@ struct End {
 // Between two coordinators, as the question and as the answer.
 struct Rival {
   Term term;
-  void serialize(auto& archive) { archive(term); }
+  uint64_t standby = 0;  // as in Office. Only who knows it may ask that standby to end.
+  void serialize(auto& archive) { archive(term, standby); }
 };
 
 }  // namespace note

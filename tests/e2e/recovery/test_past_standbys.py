@@ -104,12 +104,18 @@ def test_a_resume_with_a_token_of_its_own_is_refused_only_by_its_own_run(lab):
     await_commits(pair.head)
 
 
-def test_a_standby_that_cannot_take_over_gives_way_to_such_a_resume(lab):
+def test_a_standby_that_cannot_take_over_gives_way_to_such_a_resume_of_its_owners(lab):
     pair = Pair(lab).begin()
     pair.head.process.send_signal(signal.SIGSTOP)
     pair.crash(0)
     pair.head.process.kill()
     pair.head.process.wait()
+    assert (pair.head.path / "committed/standby").stat().st_mode & 0o77 == 0
+    others = Output(shutil.copytree(pair.head.path, lab.path / "others", ignore=lambda *_: ["standby"]))
+    others.process = lab.spawn("resume", others.path, "--local", 1, "--threads", 1, *BRISK)
+    await_commits(others)
+    stop(others.process)
+    assert pair.copy.process.poll() is None
     pair.head.process = lab.spawn("resume", pair.head.path, "--local", 1, "--threads", 1, *BRISK)
     await_commits(pair.head)
     assert pair.copy.process.wait(PATIENCE_S) == 1
