@@ -4,7 +4,10 @@
 
 #include <algorithm>
 
+#include "contract/waits.hpp"
 #include "results/measurements.hpp"
+#include "results/polling.hpp"
+#include "results/switch_tables.hpp"
 
 namespace slowlight {
 namespace {
@@ -18,6 +21,25 @@ uint64_t hash_of(const HostTotals& totals) {
 // Linear in the tally, so it may be split in any way. The factor is odd, so no single link's error vanishes.
 uint64_t hash_of(uint64_t link, const Tally& tally) {
   return (mix(link, 0) | 1) * (tally.checksum + tally.packets * kGoldenRatio);
+}
+
+// Once it is committed, such an id would stop every `resume`.
+bool covers_measurements(const NetworkExtent& network, const Segment& records) {
+  const auto all = [&]<class Record, class Id>(Id Record::*id, size_t count,
+                                               const char* kind = Record::kKind) {
+    return std::ranges::all_of(measurements_of<Record>(records, kind),
+                               [&](const Record& record) { return record.*id < count; });
+  };
+  const auto [hosts, nodes, links] = network;
+  return all(&PortSample::link, links) && all(&PortSample::link, links, PortSample::kOpenKind) &&
+         all(&HeldPort::link, links) && all(&PortMarks::link, links) && all(&Stall::input, links) &&
+         all(&Stall::output, links) && all(&NodeCounts::node, nodes) && all(&SwitchTotals::node, nodes) &&
+         all(&QueuePeaks::node, nodes) && all(&SwitchRow::node, nodes) && all(&HostCounts::host, hosts) &&
+         all(&RdmaCounts::host, hosts) && all(&ExhaustedPairs::host, hosts) &&
+         all(&UnsentDrops::host, hosts) && all(&LoadSample::host, hosts) &&
+         all(&StreamLoadSample::host, hosts) && all(&OpaqueLoadSample::host, hosts) &&
+         all(&ReceiptSample::host, hosts) && all(&PollingRecord::host, hosts) &&
+         all(&contract::Release::host, hosts);
 }
 
 }  // namespace
@@ -67,7 +89,7 @@ Balance Bookkeeper::close(const Segment& segment, const NetworkExtent& network) 
   for (const SwitchTotals& totals : measurements_of<SwitchTotals>(segment))
     balance.missing += totals.sent - totals.received;
   balance.drops = segment.drops.size();
-  balance.strays = network.covers(segment) ? 0 : 1;
+  balance.strays = network.covers(segment) && covers_measurements(network, segment) ? 0 : 1;
   for (const auto& [link, sent, received, on_wire] : segment.links) {
     balance.wires += hash_of(link, on_wire);
     balance.loaded += hash_of(link, sent) - hash_of(link, received);

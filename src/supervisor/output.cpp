@@ -107,7 +107,9 @@ std::optional<std::string> HostOutput::read_completions(ByteView rows, VirtualTi
   std::optional<std::string> reason =
       completions_.feed(*context.traffic, context.topology, rows, now, delivered, reports);
   for (const FlowReport& report : reports) {
-    if (report.done <= end) flows_done_.push_back({report.flow, report.done});
+    if (report.done > end) continue;
+    flows_done_.push_back({report.flow, report.done});
+    flows_done_sum_ += mix(report.flow, to_ps(report.done));
   }
   if (const auto awaited = std::ranges::count_if(reports, &FlowReport::is_awaited); awaited != 0) {
     last_report_ = std::max(last_report_, now);
@@ -137,6 +139,8 @@ void HostOutput::add(const Drop& drop) {
 void HostOutput::close_epoch(Segment& segment) {
   file_changes_.move_to(segment.file_ops);
   std::ranges::copy(std::exchange(drops_, {}), std::back_inserter(segment.drops));
+  for (const FlowDone& each : flows_done_) flows_done_sum_ -= mix(each.flow, to_ps(each.done));
+  if (flows_done_sum_ != 0) throw Error("h{}'s completions have changed in memory", host_);
   std::ranges::copy(std::exchange(flows_done_, {}), std::back_inserter(segment.completions));
   for (const Refusal& refusal : std::exchange(refusals_, {})) add_refusal(segment, refusal);
   if (!releases_.empty()) segment.measurements[contract::Release::kKind] += std::exchange(releases_, {});

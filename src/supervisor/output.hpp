@@ -68,6 +68,7 @@ class HostOutput {
   FileChanges file_changes_;
   std::vector<Drop> drops_;
   std::vector<FlowDone> flows_done_;
+  uint64_t flows_done_sum_ = 0;  // of their hashes, since no audit would notice a flipped bit
   std::vector<Refusal> refusals_;
   Bytes tcp_samples_, releases_;  // in no digest
 };

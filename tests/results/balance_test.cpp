@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "results/measurements.hpp"
+
 namespace slowlight {
 namespace {
 
@@ -77,6 +79,8 @@ TEST(Balance, any_flipped_bit_of_a_links_record_or_of_the_queues_count_fails) {
 TEST(Balance, a_record_of_a_host_that_the_network_lacks_fails) {
   const auto trace = [](Segment& part) { part.trace.push_back({.source = nic_of(HostId(kSixHosts.hosts))}); };
   EXPECT_EQ(balance_ring(1, 1, trace).first, "a record names a host, switch or link that the network lacks");
+  const auto load = [](Segment& part) { add_measurement(part, LoadSample{.host = kSixHosts.hosts}); };
+  EXPECT_EQ(balance_ring(1, 1, load).first, "a record names a host, switch or link that the network lacks");
 }
 
 }  // namespace

@@ -1,10 +1,12 @@
 """Bits flip in a worker's memory. That may cost time, but no result is ever made of two attempts."""
+import bisect
 import contextlib
 import signal
 import struct
+import time
 
-from harness import PATIENCE_S, experiment, fat_tree, program, slowlight
-from machines import await_progress, events, family, kill, while_alive
+from harness import GUESTS, PATIENCE_S, experiment, fat_tree, program, slowlight
+from machines import await_progress, events, family, kill, status, while_alive
 from rebuilding import Site, count_epochs
 
 
@@ -77,3 +79,26 @@ def test_a_rebuilt_folder_does_not_join_an_epoch_to_the_successors_of_another_at
     site.go_on([0, "sound"], "--join-timeout", "2s")
     assert output.process.wait(PATIENCE_S) == 1
     assert "went on from another attempt" in site.log.read_text() and not printed.exists()
+
+
+def test_a_completion_that_changes_before_its_commit_is_run_again(lab):
+    starts = "".join(f"0,1,1000,{each * 300_000_007}\n" for each in range(40))
+    (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n" + starts)
+    settings = experiment(program("all", GUESTS / "transport", "{index}", "{flows}"), stop="20s",
+                          topology=fat_tree(1, 1, 2), traffic={"file": "flows.csv"})
+    calm = lab.run(settings).table("flows.csv")
+    done_ns = [int(row["start_ns"]) + int(row["fct_ns"]) for row in calm]
+    output = lab.start({**settings, "dilation": 1}, "--epoch", "2s", "--threads", 1)
+    worker, = await_progress(output, 1)
+
+    def is_noticed():
+        with paused(worker):
+            flow = max(bisect.bisect(done_ns, status(output)["partitions"][0]["clock_ns"] or 0) - 1, 0)
+            replace_in_memory(worker, *(struct.pack("<QQ", flow ^ bit, done_ns[flow] * 1000)
+                                        for bit in (0, 1 << 20)))
+        time.sleep(0.3)
+        return "changed in memory" in events(output)
+    while_alive(output, is_noticed)
+    output.process.terminate()
+    assert output.process.wait(PATIENCE_S) == 1
+    slowlight("verify", output.path)
