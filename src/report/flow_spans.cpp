@@ -5,6 +5,7 @@
 #include <map>
 
 #include "results/flow_summary.hpp"
+#include "verify/result_list.hpp"
 
 namespace slowlight {
 namespace {
@@ -16,7 +17,7 @@ struct FlowWait {
 // Of the jobs' flows, by id.
 std::vector<FlowWait> waits_in(const Path& folder) {
   std::vector<FlowWait> waits;
-  if (!exists(folder / kJobFlowsName)) return waits;
+  if (!verify::has_result(folder, kJobFlowsName)) return waits;
   for (TableReader row(folder / kJobFlowsName, "flow,after,delay_ns,due_ns"); row.next();) {
     waits.push_back({row.integer(0), row.text(1).empty() ? -1 : row.integer(1),
                      row.text(3).empty() ? INT64_MAX : row.integer(3)});

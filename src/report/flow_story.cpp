@@ -12,6 +12,7 @@
 #include "report/greatest.hpp"
 #include "report/series_figures.hpp"
 #include "report/timeline.hpp"
+#include "verify/result_list.hpp"
 
 namespace slowlight {
 namespace {
@@ -73,7 +74,7 @@ class Story {
 
   // Between its two hosts.
   json goodput() const {
-    if (!exists(folder_ / "goodput.csv")) return {};
+    if (!verify::has_result(folder_, "goodput.csv")) return {};
     std::vector<double> sums(intervals_.points());
     bool is_measured = false;
     for (TableReader row = goodput_of(folder_); row.next();) {
@@ -98,7 +99,7 @@ class Story {
 
   // The deepest measured one at each hop. No table says which of the shortest paths the flow took.
   json queues(const Topology& topology, NicId source, NicId destination) const {
-    if (!exists(folder_ / "ports.csv") || flow_.source == flow_.destination) return {};
+    if (!verify::has_result(folder_, "ports.csv") || flow_.source == flow_.destination) return {};
     if (!topology.has(source) || !topology.has(destination)) return {};
     std::map<std::string, size_t, std::less<>> hops;  // by port
     std::set<NodeId> nodes{topology.uplink(source).to};

@@ -10,6 +10,7 @@
 #include "report/labels.hpp"
 #include "report/tier_figures.hpp"
 #include "results/slowdown.hpp"
+#include "verify/result_list.hpp"
 
 namespace slowlight {
 namespace {
@@ -268,8 +269,8 @@ void add_interval_figures(const Path& folder, const verify::Settings& settings, 
                                   settings.time_ps("measure.to").value_or(INT64_MAX) / 1000);
   figures["faults"] = faults_of(settings, network, summary.at("virtual_ns"));
   figures["queues"] = figures["tier_curves"] = json::array();
-  if (exists(folder / "ports.csv")) add_ports(folder, settings, summary, network, end_ns, figures);
-  if (exists(folder / "goodput.csv"))
+  if (verify::has_result(folder, "ports.csv")) add_ports(folder, settings, summary, network, end_ns, figures);
+  if (verify::has_result(folder, "goodput.csv"))
     add_goodput(folder, settings, summary, network.measured_receivers, end_ns, figures);
 }
 

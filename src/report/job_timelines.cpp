@@ -5,6 +5,7 @@
 
 #include "report/flow_spans.hpp"
 #include "results/jobs.hpp"
+#include "verify/result_list.hpp"
 
 namespace slowlight {
 namespace {
@@ -41,7 +42,7 @@ constexpr int64_t kComputation = -1;  // in place of a flow's id
 // The job's last flow, or the computation with which a trace ends after that.
 JobFlow last_step(const Path& folder, std::string_view job, const std::vector<JobFlow>& flows) {
   JobFlow last = std::ranges::max(flows, {}, &JobFlow::to_ns);
-  if (!exists(folder / kTraceEndsName)) return last;
+  if (!verify::has_result(folder, kTraceEndsName)) return last;
   for (TableReader row(folder / kTraceEndsName, "class,host,after,delay_ns,end_ns"); row.next();) {
     if (row.text(0) != job || row.text(4).empty() || row.integer(4) <= last.to_ns) continue;
     last = {kComputation, row.text(2).empty() ? -1 : row.integer(2), row.integer(1),

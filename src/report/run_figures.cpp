@@ -13,6 +13,7 @@
 #include "report/job_timelines.hpp"
 #include "report/series_figures.hpp"
 #include "report/tier_figures.hpp"
+#include "verify/result_list.hpp"
 
 namespace slowlight {
 namespace {
@@ -86,9 +87,9 @@ json marks(const Path& folder) {
       places.add(row.text(port), "trimmed", row.integer(marks + 1));
     }
   };
-  if (exists(folder / "marks.csv")) {
+  if (verify::has_result(folder, "marks.csv")) {
     add("marks.csv", "port,marks,trims", 0, 1);
-  } else if (exists(folder / "ports.csv")) {
+  } else if (verify::has_result(folder, "ports.csv")) {
     add("ports.csv", "start_ns,port,utilization,bytes,packets,queue_mean_bytes,queue_max_bytes,marks,trims",
         1, 7);
   }
@@ -139,7 +140,7 @@ json run_figures(const Path& folder, const json& summary, const RunNetwork& netw
                   {"drops", drops(folder)},
                   {"marks", marks(folder)},
                   {"paused_hosts", paused_hosts(folder, network.topology.get())},
-                  {"has_mark_totals", exists(folder / "marks.csv")},
+                  {"has_mark_totals", verify::has_result(folder, "marks.csv")},
                   {"epochs", epochs(folder)}};
   add_interval_figures(folder, settings, summary, network, figures);
   add_series_figures(folder, settings, summary, figures);

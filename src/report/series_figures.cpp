@@ -12,6 +12,7 @@
 #include "experiment/limits.hpp"
 #include "experiment/text.hpp"
 #include "report/greatest.hpp"
+#include "verify/result_list.hpp"
 
 namespace slowlight {
 namespace {
@@ -120,7 +121,7 @@ class SeriesClocks {
     };
     const double uptime_ns = ns_of("host.uptime"), stop_ns = ns_of("stop");
     true_ = {uptime_ns, uptime_ns + stop_ns};
-    if (!exists(folder / "host_clocks.csv")) return;
+    if (!verify::has_result(folder, "host_clocks.csv")) return;
     for (TableReader row(folder / "host_clocks.csv", "host,offset_ns,drift_ppb"); row.next();) {
       const double from_ns = uptime_ns + row.real(1), speed = 1 + row.real(2) / 1e9;
       own_[row.integer(0)] = {from_ns, from_ns + stop_ns * speed, speed};
@@ -153,10 +154,11 @@ std::optional<std::string> read_row(const Row& row, const std::string& host, Clo
 }
 
 // Returns a warning if rows were left out.
-std::optional<std::string> read_log(const Path& folder, const std::string& host, const char* file,
-                                    Clock clock, SeriesSet& series) try {
+std::optional<std::string> read_log(const Path& folder, const verify::ResultList& results,
+                                    const std::string& host, const char* file, Clock clock,
+                                    SeriesSet& series) try {
   const Path path = Path("hosts") / host / file;
-  if (!is_regular_file(symlink_status(folder / path)))
+  if (!is_regular_file(symlink_status(folder / path)) || !results.has(path))
     return std::nullopt;  // a guest's link may lead anywhere
   const std::string text = read_text(folder / path, kDataFileBytesMax);
   // The end of a run can cut a number short, where a program did not flush its last buffer.
@@ -181,7 +183,7 @@ std::optional<std::string> read_log(const Path& folder, const std::string& host,
 
 // Draws the connections that have most rows: of all, or of those between the hosts of `flow` in its time.
 void read_tcp(const Path& folder, SeriesSet& series, const FlowSpan* flow = nullptr) {
-  if (!exists(folder / "tcp.csv")) return;
+  if (!verify::has_result(folder, "tcp.csv")) return;
   using Connection = std::array<int64_t, 4>;
   const auto for_each_row = [&](const auto& visit) {
     TableReader row(folder / "tcp.csv",
@@ -222,9 +224,11 @@ void add_series_figures(const Path& folder, const verify::Settings& settings, co
   SeriesSet series;
   read_tcp(folder, series);
   std::vector<std::string> warnings;
+  const verify::ResultList results(folder);
   for (int host = 0; host < summary.at("hosts"); ++host) {
     for (const char* file : kSeriesFiles) {
-      if (auto warning = read_log(folder, fmt::format("h{}", host), file, clocks.of(host, file), series))
+      if (auto warning =
+              read_log(folder, results, fmt::format("h{}", host), file, clocks.of(host, file), series))
         warnings.push_back(std::move(*warning));
     }
   }
@@ -245,13 +249,14 @@ json series_around(const Path& folder, const verify::Settings& settings, const F
   const SeriesClocks clocks(folder, settings);
   SeriesSet series;
   read_tcp(folder, series, &flow);
+  const verify::ResultList results(folder);
   for (const bool is_own : {true, false}) {
     series.keep_only([&, ending = fmt::format(" {}", flow.id)](const std::string& line, Point point) {
       return line.ends_with(ending) == is_own && flow.from_ns <= point.ns && point.ns <= flow.to_ns;
     });
     for (const int64_t host : std::set{flow.source, flow.destination}) {
       for (const char* file : kSeriesFiles)
-        read_log(folder, fmt::format("h{}", host), file, clocks.of(host, file), series);
+        read_log(folder, results, fmt::format("h{}", host), file, clocks.of(host, file), series);
     }
   }
   return series.figures();

@@ -37,6 +37,7 @@ Snapshot::Snapshot() {
 Snapshot::Snapshot(const Path& run) : Snapshot() {
   for (const auto& entry : fs::directory_iterator(run)) {
     const Path name = entry.path().filename();
+    if (name == "files.csv") continue;  // It is of an earlier end.
     if (name.extension() == ".csv" || name == "drops.csv.zst" || name == "experiment.yaml")
       copy_whole(entry, folder_ / name);
   }

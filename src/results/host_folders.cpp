@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "base/guest_paths.hpp"
 #include "base/room_wait.hpp"
 #include "base/short_path.hpp"
 #include "base/side_by_side.hpp"
@@ -181,6 +182,20 @@ std::vector<std::string> host_folders_in(const Path& root) {
   if (!is_directory(symlink_status(root))) return names;
   for (const Path& entry : fs::directory_iterator(root)) {
     if (is_host_folder_name(entry.filename())) names.push_back(entry.filename());
+  }
+  return names;
+}
+
+std::vector<std::string> reports_in(const Path& root) {
+  std::vector<std::string> names;
+  for (const std::string& host : host_folders_in(root)) {
+    if (!is_directory(symlink_status(root / host))) continue;
+    for (const Path& entry : fs::directory_iterator(root / host)) {
+      const std::string name = entry.filename();
+      if (name == kCompletionsFile || name == kCarriedFile || name == kCountersFile ||
+          name.find(".by.") != std::string::npos)
+        names.push_back(Path(host) / name);
+    }
   }
   return names;
 }

@@ -59,6 +59,8 @@ class WrittenNames {
 // Once the written names are gone, what is left in the hosts' folders is the user's, or came from epochs that
 // were lost.
 std::vector<std::string> host_folders_in(const Path& root);
+// Of what is left, the files that the tables would take for the programs' reports.
+std::vector<std::string> reports_in(const Path& root);
 // Moves these from `root` into a new folder beside it, which is returned. Empty if they held nothing.
 Path set_aside(const Path& root, const std::vector<std::string>& names);
 

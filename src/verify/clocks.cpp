@@ -152,7 +152,7 @@ std::string check_skew(const Record& record) {
     limits_ps.push_back(row.text(8).empty() ? -1 : bounds.with_lookahead(row.integer(8)));
   if (std::ranges::all_of(limits_ps, [](int64_t ps) { return ps < 0; })) return "one partition has one clock";
   const std::string traced =
-      exists(record.folder / "windows.csv.zst") ? check_each_window(record, limits_ps) : "";
+      record.results.has("windows.csv.zst") ? check_each_window(record, limits_ps) : "";
   const std::string by_epoch = record.rules.check_epoch_skews(record, limits_ps);
   return by_epoch.empty() ? traced : by_epoch;
 }
@@ -173,7 +173,7 @@ std::string check_epochs(const Record& record) {
   }
   if (summary.status != "complete" && summary.status != "aborted" && summary.status != "detached")
     throw BadRecord("the run is '{}'", summary.status);
-  if (exists(record.folder / "flows.csv")) {
+  if (record.results.has("flows.csv")) {
     for (TableReader row(record.folder / "flows.csv", "flow,src,dst,bytes,class,start_ns,fct_ns");
          row.next();) {
       if (row.text(6).empty()) continue;

@@ -104,7 +104,9 @@ class Committed {
     if (record_.summary.status == "complete" && !last.ending)
       throw BadRecord("the summary says complete, but the committed epochs do not");
     if (!closed_.empty()) throw Closed("this user may not read the copy of {}", closed_);
-    return fmt::format("{} epochs and {} stored files can be read back", epochs, copies_.size());
+    const int64_t single = epochs - count_spares(run.id, epochs);
+    return fmt::format("{} epochs and {} stored files can be read back{}", epochs, copies_.size(),
+                       single == 0 ? "" : fmt::format("; spare-manifests lacks {} epochs", single));
   }
 
  private:
@@ -272,6 +274,20 @@ class Committed {
             manifest, stands_for != 0 ? stands_for : checksum(encode(manifest))};
     }
     return manifests;
+  }
+
+  // Records, each behind its length. They are never synced, and a standby has none, so a lack breaks nothing.
+  int64_t count_spares(uint64_t run, int64_t epochs) const {
+    const std::string name = "spare-manifests";
+    const Bytes file = access((folder_ / name).c_str(), R_OK) == 0 ? read(name) : "";
+    std::set<uint32_t> found;
+    for (size_t at = file.find("Slow", 4); at != Bytes::npos; at = file.find("Slow", at + 1)) try {
+        const ByteView record = ByteView(file).substr(at, parse<uint32_t>(ByteView(file).substr(at - 4)));
+        const auto [owner, manifest] = parse<std::pair<uint64_t, StoredManifest>>(content_of(name, record));
+        if (owner == run && manifest.epoch() < epochs) found.insert(manifest.epoch());
+      } catch (const BadRecord&) {  // The next may be sound.
+      }
+    return std::ssize(found);
   }
 
   uint64_t hash_of_hosts() const {

@@ -58,7 +58,7 @@ std::vector<NodeEvidence> evidence_of_network(const Record& record) {
   const auto owner_of = [&](std::string_view port) -> auto& {
     return nodes[node_named(record, port.substr(0, port.find('>')))];
   };
-  if (const Path file = record.folder / "marks.csv"; exists(file)) {
+  if (const Path file = record.folder / "marks.csv"; record.results.has("marks.csv")) {
     for (TableReader row(file, "port,marks,trims"); row.next();) {
       owner_of(row.text(0)).least[kMarks] += row.integer(1);
       owner_of(row.text(0)).least[kTrims] += row.integer(2);
@@ -69,7 +69,9 @@ std::vector<NodeEvidence> evidence_of_network(const Record& record) {
 
 std::map<std::string, uint64_t> counted_by_programs(const Record& record, uint64_t host) {
   std::map<std::string, uint64_t> sums;
-  std::ifstream file(record.folder / fmt::format("hosts/h{}/program_counters.csv", host));
+  const std::string table = fmt::format("hosts/h{}/program_counters.csv", host);
+  if (!record.results.has(table)) return sums;
+  std::ifstream file(record.folder / table);
   for (std::string line, name; std::getline(file, line);) {
     std::ranges::replace_if(
         line, [](unsigned char c) { return c == ',' || c == '"' || c > 127; }, ' ');

@@ -108,7 +108,7 @@ void Jobs::check_links() const {
 
 void Jobs::take_trace_ends() {
   const Path path = record_.folder / "trace_ends.csv";
-  if (!has_trace_ || !exists(path)) return;
+  if (!has_trace_ || !record_.results.has("trace_ends.csv")) return;
   for (TableReader row(path, "class,host,after,delay_ns,end_ns,earliest_ns"); row.next();) {
     const auto job = jobs_.find(row.text(0));
     row.expect(job != jobs_.end(), "job_flows.csv has no such job");
@@ -303,7 +303,7 @@ void Jobs::check_table(const char* name, const std::string& labels) const {
 
 void Jobs::check_rounds() const {
   if (has_collectives_) check_table("iterations.csv", "class,iteration");
-  if (has_collectives_ || (has_trace_ && exists(record_.folder / "collectives.csv")))
+  if (has_collectives_ || (has_trace_ && record_.results.has("collectives.csv")))
     check_table("collectives.csv", "class,iteration,algorithm,ranks,bytes");
 }
 

@@ -53,8 +53,9 @@ struct Report {
   }
 };
 
-std::optional<Report> reported_in(const Path& file, uint64_t received) {
-  if (!is_regular_file(symlink_status(file)) || is_empty(file)) return {};
+std::optional<Report> reported_in(const Record& record, const std::string& name, uint64_t received) {
+  const Path file = record.folder / name;
+  if (!record.results.has(name) || !is_regular_file(symlink_status(file)) || is_empty(file)) return {};
   std::ifstream rows(file);
   __uint128_t in_period = 0, in_run = 0;
   while (!(rows >> std::ws).eof()) {
@@ -96,11 +97,11 @@ std::vector<std::vector<bool>> players_by_host(const Settings& settings, size_t 
 }
 
 // Then only streams are left to estimate.
-bool are_datagrams_reported(const Path& folder, size_t host, size_t programs, uint64_t received) {
+bool are_datagrams_reported(const Record& record, size_t host, size_t programs, uint64_t received) {
   bool has_any = false;
   for (size_t place = 0; place < programs; ++place) {
-    if (!exists(folder / fmt::format("hosts/h{}/datagrams.by.{}", host, place))) continue;
-    const auto report = reported_in(folder / fmt::format("hosts/h{}/carried.by.{}", host, place), received);
+    if (!record.results.has(fmt::format("hosts/h{}/datagrams.by.{}", host, place))) continue;
+    const auto report = reported_in(record, fmt::format("hosts/h{}/carried.by.{}", host, place), received);
     if (!report || report->in_run != 0) return false;
     has_any = true;
   }
@@ -112,7 +113,7 @@ bool are_datagrams_reported(const Path& folder, size_t host, size_t programs, ui
 bool Loads::have_all_reported(size_t host, const std::vector<bool>& plays) const {
   if (std::ranges::count(plays, true) < 2) return true;
   for (size_t place = 0; place < plays.size(); ++place) {
-    if (plays[place] && !exists(record_.folder / fmt::format("hosts/h{}/carried.by.{}", host, place)))
+    if (plays[place] && !record_.results.has(fmt::format("hosts/h{}/carried.by.{}", host, place)))
       return false;
   }
   return true;
@@ -188,7 +189,7 @@ void Loads::add(const Loads& part) {
 
 std::vector<int64_t> Loads::delivered_by_host() const {
   std::vector<int64_t> delivered(hosts_.size());
-  if (exists(record_.folder / "loads.csv")) {
+  if (record_.results.has("loads.csv")) {
     std::ranges::transform(record_.rules.read_loads(record_), delivered.begin(), &LoadRow::run_goodput);
   } else {
     std::ranges::transform(record_.hosts, delivered.begin(), &HostRow::payload_delivered);
@@ -301,7 +302,7 @@ void Loads::check_carried(const Settings& settings) const {
     if (row.is_straddled && !has_pauses)
       throw BadRecord("loads.csv says that h{} paused, but no host does", id);
     std::optional<Report> report =
-        reported_in(record_.folder / fmt::format("hosts/h{}/carried.csv", id), row.run_goodput);
+        reported_in(record_, fmt::format("hosts/h{}/carried.csv", id), row.run_goodput);
     if (row.is_straddled) report.reset();
     const int64_t least = std::min(std::max({host.inside_to, report.value_or(Report{}).in_period,
                                              row.goodput + host.finished_to - row.run_goodput}),
@@ -312,8 +313,8 @@ void Loads::check_carried(const Settings& settings) const {
     const std::optional<int64_t> reported =
         report && have_all_reported(id, players[id]) ? report->carried(row) : std::nullopt;
     // No table tells the streams' part of the period's goodput, so such a figure is only held to its bounds.
-    const bool is_joined = report && !reported &&
-                           are_datagrams_reported(record_.folder, id, players[id].size(), row.run_goodput);
+    const bool is_joined =
+        report && !reported && are_datagrams_reported(record_, id, players[id].size(), row.run_goodput);
     if (row.offered != offered[id] ||
         row.carried != std::clamp(reported.value_or(is_joined ? row.carried : by_share), least, most))
       throw BadRecord("loads.csv and flows.csv disagree on the bytes for h{}", id);

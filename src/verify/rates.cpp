@@ -29,9 +29,9 @@ class Rates {
 
   std::string check() {
     const std::string totals = check_totals();
-    if (exists(record_.folder / "loads.csv")) check_loads();
-    if (exists(record_.folder / "ports.csv")) check_ports();
-    if (exists(record_.folder / "goodput.csv")) check_goodput();
+    if (record_.results.has("loads.csv")) check_loads();
+    if (record_.results.has("ports.csv")) check_ports();
+    if (record_.results.has("goodput.csv")) check_goodput();
     if (settings_.at("measure.tcp").IsScalar() || settings_.at("measure.tcp").IsSequence()) check_tcp();
     return fmt::format("{}, and {} measured intervals", totals, rows_);
   }
@@ -145,7 +145,7 @@ class Rates {
     for (size_t id = 0; id < loads_.size(); ++id) {
       const Host& host = hosts[id];
       // Of a player's datagrams the table has only what was new.
-      const bool is_sifted = exists(record_.folder / fmt::format("hosts/h{}/new_bytes.csv", id));
+      const bool is_sifted = record_.results.has(fmt::format("hosts/h{}/new_bytes.csv", id));
       if (loads_[id].goodput < host.within_load ||
           (covers_load && host.total > 0 && !host.has_unknown &&
            loads_[id].goodput - (is_sifted ? loads_[id].run_opaque : 0) > host.touching_load))

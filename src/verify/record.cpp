@@ -86,7 +86,7 @@ Record::Record(const Path& folder, const Rules& rules)
                      .on_wire = {row.integer(11), row.hex(12)}});
   }
   messages.resize(nodes.size());
-  if (exists(folder / "switch-messages.csv")) {
+  if (results.has("switch-messages.csv")) {
     for (TableReader own(folder / "switch-messages.csv", "switch,node,sent,received"); own.next();) {
       const uint64_t node = own.integer(1);
       own.expect(node < nodes.size() && !is_host(node) && node_names[node] == own.text(0),

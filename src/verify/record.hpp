@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/file.hpp"
+#include "verify/result_list.hpp"
 #include "verify/rules.hpp"
 
 namespace slowlight::verify {
@@ -98,6 +99,7 @@ struct Record {
   int64_t end_ps() const { return summary.virtual_ns * 1000; }
 
   Path folder;
+  ResultList results{folder};
   const Rules& rules;
   Summary summary;
   int64_t first_seq = 0;  // the number of each host's first packet

@@ -136,25 +136,6 @@ void DerivedResults::publish_summary(RunState state) {
   writer_->publish(state);
 }
 
-// Of the history that they were last written from, and of the next.
-WrittenNames DerivedResults::written_names(const History& next, const std::function<void()>& before_each) {
-  if (!fs::exists(path_ / "hosts")) return {};
-  return names_written_by(ledger(), {&history_, &next}, before_each);
-}
-
-void DerivedResults::clear_host_folders(const History& next, const WrittenNames& written) {
-  if (!fs::exists(path_ / "hosts")) return;
-  folder_.check_in_place();
-  if (fs::exists(path_ / "summary.json")) restate_summary(path_, RunState::Status::kRunning, "");
-  const bool is_at_end =
-      history_.epochs.empty() && !run_.shown().is_running && run_.shown().virtual_ns == to_ns(next.end());
-  std::vector<std::string> foreign = written.remove_from(path_ / "hosts", is_at_end);
-  if (std::exchange(may_hold_leftovers_, false)) foreign = host_folders_in(path_ / "hosts");
-  if (const Path aside = set_aside(path_ / "hosts", foreign); !aside.empty())
-    notify_(
-        fmt::format("hosts/ held files that no committed epoch wrote. They are now in {}", aside.string()));
-}
-
 void DerivedResults::start_afresh(const History& history) {
   is_torn_ = true;
   start_afresh(history, written_names(history, [] {}));

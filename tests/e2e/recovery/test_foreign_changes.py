@@ -1,7 +1,8 @@
 """What something else does to the hosts' folders is noticed, and what it adds is kept."""
 import os
+import shutil
 
-from harness import PATIENCE_S, experiment, program, slowlight, wait_until
+from harness import PATIENCE_S, experiment, fat_tree, program, slowlight, wait_until
 
 
 def test_the_users_notes_on_a_crash_are_set_aside(lab):
@@ -25,3 +26,33 @@ def test_a_link_that_is_removed_during_the_run_is_written_again(lab):
     output.process.terminate()
     output.process.wait(PATIENCE_S)
     assert os.readlink(link) == "first" and "hosts/h0/latest" in (output.path / "events.log").read_text()
+
+
+def test_what_a_reused_backup_keeps_of_an_earlier_run_enters_no_result(lab):
+    def playing(guest, load, **settings):
+        return experiment(program("all", guest, "{index}", "{flows}"), topology=fat_tree(1, 2, 2),
+                          traffic={"sizes": "20kB", "load": load, "duration": "200us"}, **settings)
+
+    def drawn(output):
+        figures = lab.path / f"figures-{output.path.name}"
+        slowlight("report", output.path, "-o", lab.path / "report.html", "--figures", figures)
+        return sorted(path.name for path in figures.rglob("*.csv"))
+    backup = lab.run(playing("tcp", 0.8, measure={"ports": "all", "tcp": "all", "goodput": "all"}))
+    (backup.path / "hosts/h0/program_counters.csv").write_text("earlier,7\n")
+    (backup.path / "hosts/h0/series.csv").write_text("1000001000,earlier,7\n")
+    later = lab.run(playing("tcp", 0.3))
+    shutil.copytree(later.path, backup.path, dirs_exist_ok=True)
+    slowlight("verify", backup.path)
+    assert drawn(backup) == drawn(later)
+    slowlight("resume", backup.path)
+    assert backup.summary["counters"] == later.summary["counters"]
+    assert (backup.path / "set-aside-1/h0/program_counters.csv").exists()
+    slowlight("verify", backup.path)
+
+
+def test_verify_tells_of_second_copies_that_are_lost(lab):
+    output = lab.run(experiment(program(0, "sleep", "0.2"), dilation=1), "--epoch", "30ms")
+    assert "spare-manifests" not in slowlight("verify", output.path).stdout
+    spares = output.path / "committed/spare-manifests"
+    spares.write_bytes(spares.read_bytes()[:-1])
+    assert "spare-manifests lacks 1 epochs" in slowlight("verify", output.path).stdout

@@ -1,4 +1,4 @@
-// The part of DerivedResults that looks after crash/.
+// The part of DerivedResults that looks after the hosts' files, in hosts/ and in crash/.
 #include <unistd.h>
 
 #include "cluster/run/copy_tree.hpp"
@@ -7,6 +7,26 @@
 #include "results/segment.hpp"
 
 namespace slowlight {
+
+// Of the history that they were last written from, and of the next.
+WrittenNames DerivedResults::written_names(const History& next, const std::function<void()>& before_each) {
+  if (!fs::exists(path_ / "hosts")) return {};
+  return names_written_by(ledger(), {&history_, &next}, before_each);
+}
+
+void DerivedResults::clear_host_folders(const History& next, const WrittenNames& written) {
+  if (!fs::exists(path_ / "hosts")) return;
+  folder_.check_in_place();
+  if (fs::exists(path_ / "summary.json")) restate_summary(path_, RunState::Status::kRunning, "");
+  const bool is_at_end =
+      history_.epochs.empty() && !run_.shown().is_running && run_.shown().virtual_ns == to_ns(next.end());
+  std::vector<std::string> foreign = written.remove_from(path_ / "hosts", is_at_end);
+  std::ranges::move(reports_in(path_ / "hosts"), std::back_inserter(foreign));
+  if (std::exchange(may_hold_leftovers_, false)) foreign = host_folders_in(path_ / "hosts");
+  if (const Path aside = set_aside(path_ / "hosts", foreign); !aside.empty())
+    notify_(
+        fmt::format("hosts/ held files that no committed epoch wrote. They are now in {}", aside.string()));
+}
 
 // A report that `is_replaced` stays until the new one takes its place, so that a kill leaves one of them.
 void DerivedResults::remove_old_crash(const History& history, bool is_replaced) {
