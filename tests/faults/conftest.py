@@ -1,5 +1,6 @@
 import ctypes
 import functools
+import os
 import signal
 import subprocess
 import threading
@@ -30,7 +31,9 @@ def expected(expected_with):
 
 
 @pytest.fixture
-def stage(tmp_path):
+def stage(tmp_path, monkeypatch):
+    """Its runs have their epochs joined, as long ones do."""
+    monkeypatch.setenv("SLOWLIGHT_TEST_JOINS", os.environ.get("SLOWLIGHT_TEST_JOINS", "3"))
     if threading.current_thread() is threading.main_thread():  # which pytest-xdist does not ensure
         signal.signal(signal.SIGTERM, signal.default_int_handler)  # or a frozen disk would stay so
     stage = Stage(tmp_path, networked=True)

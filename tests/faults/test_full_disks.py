@@ -5,6 +5,7 @@ import signal
 import subprocess
 
 from disks import fill
+from ledger import count_commits
 from record import fingerprint, rows
 from stage import BRISK, EXPERIMENT, PACED, SLOWLIGHT, TIMEOUT
 
@@ -87,7 +88,7 @@ def start_on_a_small_disk(stage, *options):
     stage.small_disk(stage.output, 30)
     out = stage.output / "out"
     play_flows(stage, "run", stage.path / "in" / "e.yaml", "-o", out, *options)
-    stage.wait_for(lambda: (out / "committed/000005.manifest").exists())
+    stage.wait_for(lambda: count_commits(out) > 5)
     return out
 
 
@@ -117,12 +118,12 @@ def test_a_local_run_whose_state_lies_on_the_full_disk_goes_on_too(stage, expect
     stage.running["head"] = stage._spawn("head", stage.path / "head.log", SLOWLIGHT, "run", *EXPERIMENT,
                                          *PACED, *BRISK, "-o", out, "--local", 2, "--threads", 1)
     for times in (1, 2, 3):
-        commits = len(list(out.glob("committed/*.manifest")))
-        stage.wait_for(lambda: (out / f"committed/{commits + 5:06}.manifest").exists())
+        commits = count_commits(out)
+        stage.wait_for(lambda: count_commits(out) > commits + 5)
         stage.wait_for(lambda: fill(stage.output) or stage.log().count("if room is made") >= times)
         (stage.output / "filler").unlink()
     assert stage.exit_status() == 0, stage.log()
-    assert fingerprint(out) == expected
+    assert fingerprint(out) == expected and json.loads((out / "summary.json").read_text())["recoveries"] == 0
     subprocess.run([SLOWLIGHT, "verify", out], check=True)
 
 

@@ -8,6 +8,7 @@ import subprocess
 import pytest
 
 from disks import Disk
+from ledger import count_commits
 from stage import EXPERIMENT, SLOWLIGHT
 
 
@@ -115,7 +116,7 @@ def test_a_sweep_names_its_output_disk_if_that_hangs_and_gives_up(stage):
         "head", stage.path / "head.log", SLOWLIGHT, "sweep", *EXPERIMENT, "--vary", "seed=1,2", "--set",
         "dilation=20000", "-o", disk.path / "out", "--local", 1, "--threads", 1,
         "--state", stage.path / "state", "--failure-timeout", "2s", "--join-timeout", "10s")
-    stage.wait_for(lambda: list(disk.path.glob("out/*/committed/000001.manifest")))
+    stage.wait_for(lambda: any(count_commits(run) > 1 for run in disk.path.glob("out/*")))
     disk.freeze()
     stage.wait_for(lambda: "aborted: the disk of" in stage.log())
     assert "lost worker" not in stage.log()

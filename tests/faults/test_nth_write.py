@@ -8,6 +8,7 @@ import subprocess
 
 import pytest
 
+from ledger import count_commits
 from record import fingerprint
 from stage import PATIENCE_S, SLOWLIGHT
 from write_gate import WriteGate
@@ -43,7 +44,7 @@ def test_a_run_freezes_at_any_write_and_goes_on_once_there_is_room(inputs, tmp_p
         if len(fillings) > log.read_text().count("if room is made"):
             return False
         # A run has started once it has a commit. A freeze is over once it has said so.
-        if (out / "committed/000000.manifest").exists():
+        if count_commits(out):
             writes.append(file)
         is_due = len(writes) > first + STRIDE * len(fillings)
         if is_due and log.read_text().count("room again") == len(fillings):

@@ -8,6 +8,7 @@ from itertools import count
 
 import pytest
 
+from ledger import count_commits
 from stage import SLOWLIGHT
 
 
@@ -59,7 +60,7 @@ def test_a_run_that_is_given_one_file_at_a_time_ends_as_any_other(stage, ending)
     (stage.path / "in").mkdir()
     (stage.path / "in" / "data").write_text("words\n")
     out = start(stage, f"read w <data; echo $w >copy; echo $w; exit {ending}", "--epoch", "300ms")
-    stage.wait_for(lambda: (out / "committed/000000.manifest").exists())
+    stage.wait_for(lambda: count_commits(out))
     room = os.statvfs(stage.output)
     subprocess.run(["mount", "-o", f"remount,nr_inodes={room.f_files - room.f_ffree + 999}", stage.output],
                    check=True)

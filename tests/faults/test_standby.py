@@ -10,6 +10,7 @@ import uuid
 import pytest
 
 import check
+import ledger
 from record import fingerprint, json_lines, rows
 from stage import BUILD, MS, PATIENCE_S, SLOWLIGHT, TIMEOUT, TIMEOUT_S, undisturbed
 
@@ -27,15 +28,13 @@ def until(stage, condition, name="standby"):
 
 
 def manifests(folder):
-    return {path.name: hash(path.read_bytes()) for path in folder.glob("committed/*.manifest")}
+    return {name: hash(content) for name, content in ledger.contents(folder, ".manifest").items()}
 
 
 def await_commits(stage, name="head", count=3):
     """A pact follows within a heartbeat of any change, which is less than this takes."""
-    def commits():
-        return len(list(stage.disk(name).glob("committed/*.manifest")))
-    before = commits()
-    until(stage, lambda: commits() > before + count, name)
+    before = ledger.count_commits(stage.disk(name))
+    until(stage, lambda: ledger.count_commits(stage.disk(name)) > before + count, name)
 
 
 def start(stage, workers, *options):
@@ -210,9 +209,12 @@ def resume_from_first_epoch(stage):
     for path in stage.output.iterdir():
         if path.name != "committed":
             shutil.rmtree(path) if path.is_dir() else path.unlink()
+    epochs = ledger.contents(stage.output, ".manifest") | ledger.contents(stage.output, ".segments")
     for path in stage.output.glob("committed/*"):
-        if path.name.endswith((".manifest", ".segments", "spare-manifests")) and path.name[:6] != "000000":
+        if path.name.endswith((".manifest", ".segments", ".joined", "spare-manifests")):
             path.unlink()
+    for name in filter(lambda name: name.startswith("000000"), epochs):
+        (stage.output / "committed" / name).write_bytes(epochs[name])
     stage.boot(0)
     stage.resume(1)
 
