@@ -8,3 +8,5 @@
 - **Test:** `test_flows_that_were_to_start_later_are_counted_but_not_listed`. With 49.5 million flows on 65,536 hosts and no commit yet, the stop took 0.5 s on three cores. Before, 15 million took 6.5 s.
 - **Cost:** An aborted run's `flows.csv` is no longer the whole list, and `verify` cannot check how many rows it leaves out.
 - **What remains:** A job's flows are all listed, since its figures need them, and so are all flows beside an endless one. So are those behind a flow that never finishes. At 0.4 to 1.4 µs each, over 20 million of those can still outlast the notice.
+  It is open, as `tests/faults/known_bugs/recovery/stop-outlasts-slurms-notice`. Three ways were thought through, and none was built. Faster rows only move the limit. To give up on the tables after some seconds leaves what the kill leaves, and takes them from a user who would wait.
+  To cut a job after its last released flow would be right, but needs a job without an ideal in the rounds, the paths and `verify`, and does nothing for a stuck flow.

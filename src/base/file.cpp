@@ -8,7 +8,6 @@
 #include <sys/vfs.h>
 
 #include <array>
-#include <csignal>
 #include <cstdio>
 #include <vector>
 
@@ -21,14 +20,11 @@ namespace {
 
 Path draft_of(const Path& path) { return fmt::format("{}.{}.tmp", path.string(), gettid()); }
 
-void replace_by_draft(
-    const Path& path, const Path& draft, ByteView bytes, int flags,
-    const std::function<void()>& before_rename = [] {}) {
+void replace_by_draft(const Path& path, const Path& draft, ByteView bytes, int flags) {
   try {
     Fd file = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC | flags);
     write_all(file, bytes, draft);
     close_written(std::move(file), draft);
-    before_rename();
     const std::string action = "replace " + path.string();
     or_throw(RoomWait::write(path, [&] { return std::rename(draft.c_str(), path.c_str()); }), action);
   } catch (const Error&) {
@@ -42,26 +38,27 @@ void sync_name(const Path& path) {
   or_throw(fsync(open_file(absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).get()), action);
 }
 
-// As `chattr +D` does. Returns whether a rename is then as durable as it will ever be when it is first seen.
-// Some file systems refuse the attribute, and others take it and do nothing.
-bool make_renames_synchronous(const Path& folder) {
+// As `chattr +D` does. On ext4 a rename out of it is then durable when it is first seen. Some file systems
+// refuse the attribute, and others take it and do nothing.
+void make_renames_synchronous(const Path& folder) {
   const Fd fd = open_file(folder, O_RDONLY | O_DIRECTORY);
   int flags = 0;
   ioctl(fd.get(), FS_IOC_GETFLAGS, &flags);
   flags |= FS_DIRSYNC_FL;
-  const bool is_set = ioctl(fd.get(), FS_IOC_SETFLAGS, &flags) == 0;
-  struct statfs system {};
-  fstatfs(fd.get(), &system);
-  return (is_set && system.f_type == EXT4_SUPER_MAGIC) || system.f_type == TMPFS_MAGIC;
+  ioctl(fd.get(), FS_IOC_SETFLAGS, &flags);
 }
 
-// Whoever opens the file waits until this is closed, or fails if it will not wait, as GNU tar does. A file
-// system without leases refuses.
-Fd hold_off_readers(const Path& path) {
-  Fd fd = open_file(path, O_RDONLY);
-  fcntl(fd.get(), F_SETSIG, SIGURG);  // which is ignored, whereas SIGIO would end the process
-  fcntl(fd.get(), F_SETLEASE, F_WRLCK);
-  return fd;
+// XFS has no such rename, but holds readers off until a synchronous clone is durable. Returns whether it did.
+bool replace_by_clone(const Path& path, const Path& draft, ByteView bytes, ByteView stand_in) {
+  struct statfs system {};
+  if (statfs(draft.parent_path().c_str(), &system) != 0 || system.f_type != XFS_SUPER_MAGIC) return false;
+  replace_by_draft(path, draft, stand_in, O_DSYNC);
+  sync_name(path);
+  const Fd source = open_file(draft, O_RDWR | O_CREAT | O_TRUNC | O_DSYNC);
+  unlink(draft.c_str());
+  write_all(source, bytes, draft);
+  const Fd target = open_file(path, O_WRONLY | O_DSYNC);
+  return ioctl(target.get(), FICLONE, source.get()) == 0 && fsync(target.get()) == 0;
 }
 
 }  // namespace
@@ -115,16 +112,14 @@ void replace_file_durably(const Path& path, ByteView bytes) {
 }
 
 // The draft gets a folder of its own, since after a crash the attribute would stay, and be inherited.
-void replace_file_once_durable(const Path& path, ByteView bytes) {
+void replace_file_once_durable(const Path& path, ByteView bytes, ByteView stand_in) {
   const Path folder = draft_of(path);
   const std::string action = "make " + folder.string();
   or_throw(RoomWait::write(path, [&] { return mkdir(folder.c_str(), 0777); }), action);
-  Fd lease;
   try {
-    const bool is_synchronous = make_renames_synchronous(folder);
-    replace_by_draft(path, folder / "draft", bytes, O_DSYNC, [&] {
-      if (!is_synchronous) lease = hold_off_readers(folder / "draft");
-    });
+    make_renames_synchronous(folder);
+    if (!replace_by_clone(path, folder / "draft", bytes, stand_in))
+      replace_by_draft(path, folder / "draft", bytes, O_DSYNC);
   } catch (const Error&) {
     rmdir(folder.c_str());
     throw;

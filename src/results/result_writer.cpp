@@ -30,6 +30,12 @@ std::string text_of(const Json& summary) {
   return summary.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
+// The same text but for its status, whose names are no shorter than this one.
+std::string still_running(std::string text) {
+  const size_t from = text.find(R"("status": )"), length = text.find(',', from) - from;
+  return text.replace(from, length, fmt::format("{:<{}}", R"("status": "running")", length));
+}
+
 // Those of a run that goes on would count its unfinished flows as ones that never finish.
 void withdraw_closing_figures(Json& summary) {
   const auto flows = summary.find("flows");
@@ -212,9 +218,10 @@ void ResultWriter::publish(const RunState& state) {
   for (const Output* output : all_) output->describe(summary);
   if (false_report)
     summary.update({{"status", name_of(RunState::Status::kAborted)}, {"reason", *false_report}});
-  const auto replace = is_finished_ ? replace_file_once_durable : replace_file_durably;
   const std::string text = text_of(summary);
-  replace(files_.path_in_place(kSummaryName), text);
+  const Path path = files_.path_in_place(kSummaryName);
+  is_finished_ ? replace_file_once_durable(path, text, still_running(text))
+               : replace_file_durably(path, text);
   if (false_report) throw Error("{}", *false_report);
 }
 

@@ -9,6 +9,7 @@ import time
 import pytest
 
 import promises
+import ledger
 from disks import fill
 from loads import LOADS, sets
 from stage import PATIENT, TIMEOUT, TIMEOUT_S, undisturbed
@@ -235,13 +236,15 @@ def test_a_power_cut_at_the_first_sight_of_complete_takes_nothing_back(stage, ki
     assert stage.exit_status() == 0 and not list(stage.output.glob("*.tmp"))
 
 
-def test_on_ext4_the_last_summary_is_open_to_a_reader_that_will_not_wait(stage):
-    """Such as GNU tar."""
-    stage.real_disk("head")
+@pytest.mark.parametrize("kind", ["ext4", "xfs"])
+def test_the_last_summary_is_open_to_a_reader_that_will_not_wait(stage, kind):
+    """Such as GNU tar. It is whole too, however it is read."""
+    stage.real_disk("head", kind)
     stage.run(1, "--set", "stop=500us")
     stage.wait_for((stage.output / "summary.json").exists)
     while stage.running["head"].poll() is None:
-        os.close(os.open(stage.output / "summary.json", os.O_RDONLY | os.O_NONBLOCK))
+        with open(os.open(stage.output / "summary.json", os.O_RDONLY | os.O_NONBLOCK), "rb", 0) as summary:
+            assert json.loads(summary.read(512) + summary.read())["status"] in ("running", "complete")
     assert stage.exit_status() == 0
 
 
@@ -274,7 +277,7 @@ def test_results_are_damaged_during_the_run_and_then(stage, expected, then):
     os.waitpid(stage.running["head"].pid, os.WUNTRACED)
     damage_results(stage.output)
     if then == "committed":
-        flip_a_bit(min(stage.output.glob("committed/000002-*.segments")))
+        ledger.damage(stage.output, 2, ".segments")
     stage.signal(signal.SIGCONT, "head")
     if then == "worker":
         stage.destroy(1)

@@ -220,6 +220,13 @@ std::optional<Roster> survey(ReadableDisk& folder, std::vector<RunStatus::Partit
   }
 }
 
+// Its workers would not answer either.
+void refuse_other_release(LocalDisk& folder) {
+  const Bytes roster = folder.read_or_none(kRosterFile);
+  if (unseal(roster) && !parse_record<Roster>(roster))
+    throw InputError("another release of Slowlight is running {}. Ask that one.", folder.path().string());
+}
+
 void read_summary(const Path& output, RunStatus& status) {
   const nlohmann::json summary = summary_at_hand(output);
   // A disk that goes away while the workers are asked does not say that nothing is committed.
@@ -252,9 +259,8 @@ void catch_up(Disk& ledger, RunStatus& status, bool is_under_way) {
 nlohmann::json summary_at_hand(const Path& output) {
   const Path path = output / "summary.json";
   const std::string action = "read " + path.string();
-  const int fd = open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
-  if (fd < 0 && (errno == EWOULDBLOCK || errno == ENOENT || errno == ENOTDIR))
-    return nlohmann::json::object();
+  const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (fd < 0 && (errno == ENOENT || errno == ENOTDIR)) return nlohmann::json::object();
   const std::unique_ptr<FILE, int (*)(FILE*)> file(fdopen(or_throw(fd, action), "r"), fclose);
   if (!file) or_throw(-1, action);
   auto summary = nlohmann::json::parse(file.get(), nullptr, false);
@@ -276,6 +282,7 @@ RunStatus ask_status(const Path& output) {
   const bool is_lost = !has_standby && !folder.status_of(kStartingFile) && !ledger.status_of(kRunFile);
   RunStatus status;
   const auto roster = has_standby ? std::nullopt : survey(folder, status.partitions);
+  if (!roster && holder == LocalDisk::Holder::kOwner) refuse_other_release(folder);
   read_summary(output, status);
   catch_up(ledger, status, has_coordinator);
   const bool was_cut_short = status.state == "aborted" || status.state == "detached";

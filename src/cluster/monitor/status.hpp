@@ -65,7 +65,7 @@ struct RunStatus {
   std::vector<Partition> partitions;
 };
 
-// Empty if there is none, or if its coordinator withholds it until it is durable, however long that takes.
+// Empty if there is none. Throws Error if it cannot be read.
 nlohmann::json summary_at_hand(const Path& output);
 
 // Returns within two seconds. Throws InputError if the folder holds no run.

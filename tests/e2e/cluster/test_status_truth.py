@@ -1,8 +1,12 @@
 """`status` when the summary is behind the ledger, or cannot be read."""
 import json
+import os
+import shutil
+import signal
 import subprocess
 
 from harness import PATIENCE_S, SLOWLIGHT, experiment, program, slowlight
+from machines import await_progress
 from rebuilding import Site
 
 
@@ -22,3 +26,12 @@ def test_a_recovery_counts_though_the_epoch_after_it_has_no_length(lab):
     site.stop_after(2)
     (output.path / "summary.json").write_text(json.dumps({**output.summary, "recoveries": 0}))
     assert json.loads(slowlight("status", output.path, "--json").stdout)["recoveries"] == 1
+
+
+def test_a_run_of_another_release_is_not_said_to_be_starting(lab):
+    output = lab.start(experiment(program(0, "sleep", 3000), stop="3000s", dilation=1), "--epoch", "50ms")
+    await_progress(output, 1)
+    output.process.send_signal(signal.SIGSTOP)
+    os.waitpid(output.process.pid, os.WUNTRACED)
+    shutil.copy(output.path / "committed/000000.manifest", output.path / ".roster")  # sound, in another form
+    assert "another release" in slowlight("status", output.path, status=2).stderr
