@@ -36,7 +36,7 @@ def copies(folder, suffix):
 
 def contents(folder, suffix):
     """By name. Nothing may be at work on the folder."""
-    return {name: path.read_bytes()[offset:][:length] for name, path, offset, length in copies(folder, suffix)}
+    return {name: path.read_bytes()[at:][:length] for name, path, at, length in copies(folder, suffix)}
 
 
 def damage(folder, epoch, suffix):
