@@ -1,5 +1,4 @@
 """Guests get what the launching machine and its shell would have given."""
-import itertools
 import os
 import subprocess
 
@@ -189,16 +188,16 @@ def test_a_system_file_that_a_script_names_is_known_on_any_machine(lab, machine,
 
 @needs_root
 def test_not_by_a_date_that_another_machines_file_has_too(lab):
-    def launch(*words):
-        while len({(lab.path / at / "tool/version").stat().st_ctime_ns for at in "ab"}) > 1:
-            for at in "ab":
-                os.utime(lab.path / at / "tool/version", (1, 1))
-            if next(attempts) == 100:
-                pytest.skip("this kernel dates every change apart")
-        return on(lab, "mount --bind a /opt", *words)
-
-    attempts = itertools.count()
-    output = begun(lab, "cat /opt/tool/version", launch, **{"a/tool/version": "A", "b/tool/version": "B"})
+    put(lab.path, {"a/tool/version": "", "b/tool/version": ""})
+    files = sorted(lab.path.glob("?/tool/version"))
+    for _ in range(100):
+        # A question for a file's status would get its next change a finer date.
+        subprocess.run(["sh", "-c", 'rm "$0" "$1"; echo A >"$0"; echo B >"$1"', *files], check=True)
+        if len({(file.stat().st_mtime_ns, file.stat().st_ctime_ns) for file in files}) == 1:
+            break
+    else:
+        pytest.skip("this kernel dates every change apart")
+    output = begun(lab, "cat /opt/tool/version", lambda *words: on(lab, "mount --bind a /opt", *words))
     assert on(lab, "mount --bind b /opt", "resume", "out", *ONE).wait(PATIENCE_S) == 1
     assert "another machine" in output.summary["reason"]
 
