@@ -344,9 +344,10 @@ static inline void law_probe(struct nic_device* d, struct nic_connection* c) {
   any->spread = gbn_draw(d, c);  // or probes that were lost together would be so again
   // A peer that answers, but to which no data gets through, is congested. Each retry then lasts twice as
   // long.
-  const bool is_silent = !law_is_congested(d, c) && d->now - any->silent_since >= c->timeout;
+  const bool is_congested = law_is_congested(d, c);
+  const bool is_silent = (d->now - any->silent_since) >> (is_congested ? any->stalls : 0) >= c->timeout;
   if (is_silent || (has_tried && (d->now - any->stalled_since) >> any->stalls >= c->timeout)) {
-    any->stalls += !is_silent && any->stalls < 7;
+    any->stalls += (is_congested || !is_silent) && any->stalls < 7;
     any->silent_since = any->stalled_since = d->now;
     nic_timed_out(c->id);
   }

@@ -39,3 +39,13 @@ def test_no_pair_runs_out_of_retries_where_probes_overflow_the_queue(lab, law):
                              topology=fat_tree(1, 1, 41, rate="10Gbps"), host={"rdma": {"transport": law}},
                              switch={"ecn": {"min": "50kB"}, "port_buffer": "200kB"}), "--threads", 1)
     assert output.summary["flows"]["finished"] == 10_000
+
+
+@pytest.mark.parametrize("law", ["swift", "nscc"])
+def test_a_peer_that_dies_while_congested_is_given_up(lab, law):
+    faults = [{"link": "tor0>h0", "loss": "70%", "at": "1ms"},
+              {"link": "tor0>h0", "down": True, "at": "1500us"}]
+    output = lab.run(listing(lab, [(1, 0, 8 << 20, 1000)] * 16, "rdma", "--timeout", "8", stop="2s",
+                             topology=fat_tree(1, 1, 2), host={"rdma": {"transport": law}}, faults=faults,
+                             switch={"ecn": {"min": "50kB"}}))
+    assert output.text(1, "stderr").count("failed") == 16
