@@ -293,6 +293,7 @@ void yield_after_poll(Thread& self) {
   yield_while_waiting();
   if (!host.has_niceness || host.cores) return;
   const Duration poll = std::max(host.port->config.call_cost, kFruitlessCostMin);
+  Duration waited = now() - polled + self.overdue_poll;
   while (!self.attention && !is_clock_held()) {
     int64_t weights = 0;
     bool is_outweighed = false;
@@ -301,9 +302,11 @@ void yield_after_poll(Thread& self) {
       is_outweighed |= rival.nice < self.nice;
     }
     if (!is_outweighed) return;
-    const VirtualTime due = polled + poll * weights / weight_of_niceness(self.nice) - self.overdue_poll;
-    if (now() >= due) return void(self.overdue_poll = std::min(now() - due, poll));
+    const Duration due = poll * weights / weight_of_niceness(self.nice);
+    if (waited >= due) return void(self.overdue_poll = std::min(waited - due, poll));
+    const VirtualTime before = now();
     yield_thread();
+    waited += std::max(now() - before, kFruitlessCostMin);  // the others' calls may be free
   }
 }
 

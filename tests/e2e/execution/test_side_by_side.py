@@ -144,6 +144,19 @@ def test_a_nicer_bystander_does_not_slow_the_handovers_of_others(lab, rest):
     assert int(output.text(1)) < int(output.text(0)) == 30
 
 
+def test_a_nice_poller_gets_its_turns_beside_calls_that_are_free(lab):
+    build(lab, """pipe(there), pipe(back), pthread_create(&(pthread_t){0}, 0, echo, 0);
+        pthread_create(&(pthread_t){0}, 0, answer, 0), usleep(100);
+        int rounds = 0;
+        for (rang = 1; rang && rounds < 100000; ++rounds) write(there[1], &wide, 1), read(back[0], &wide, 1);
+        printf("%d", rounds);""",
+          functions="""static int there[2], back[2];
+          static void* echo(void* byte) { while (read(there[0], &byte, 1)) write(back[1], &byte, 1); }
+          static void* answer(void* unused) { for (nice(19); !rang;) sched_yield(); rang = 0; }""")
+    output = lab.run(pair(program(0, "./poll"), host={"call_cost": "0ns"}))
+    assert int(output.text(0)) <= 2 * 1024 / 15
+
+
 def test_no_negative_id_has_an_affinity(lab):
     build(lab, """sched_getaffinity(-1, 8, &wide), printf("%m; ");
         wide = 1, sched_setaffinity(-1, 8, &wide), printf("%m");""")
