@@ -20,6 +20,7 @@ constexpr WallDuration kTick = 10ms;  // short, since the start and end of a swe
 constexpr WallDuration kStuckLaunchPatienceMin = 3s;
 constexpr WallDuration kJoinPatience = 15s;  // a machine that takes longer to join is named
 constexpr uint64_t kDescriptorsPerRun = 32;
+constexpr const char* kShownEnough = "it has shown enough";
 
 }  // namespace
 
@@ -63,6 +64,7 @@ class Cluster::Impl {
     needs_all_ = !job.chooses_workers;
     if (job.workers == 0 || job.workers > size()) job.workers = size();
     const bool resumes = job.resumes;
+    has_shown_enough_ = job.has_shown_enough;
     if (!stopped_) {
       run_.emplace(surroundings(true), std::move(job));
       while (!run_->outcome()) {
@@ -75,6 +77,7 @@ class Cluster::Impl {
       }
     }
     Outcome outcome = run_ ? *run_->outcome() : *stopped_;
+    if (outcome.reason == kShownEnough) outcome.status = Status::kComplete;
     // Workers that were started by hand wait for the `resume` that a refusal advises.
     const bool may_be_repeated = resumes && outcome.status == Status::kRefused && !muster_.starts_them();
     if (may_be_repeated || (leader() && leader()->has_stood_down())) fleet_.disown();
@@ -192,6 +195,8 @@ class Cluster::Impl {
 
   void tick(WallDuration elapsed) {
     pool_.tick(elapsed);
+    if (run_ && run_->has_run() && has_shown_enough_ && has_shown_enough_())
+      run_->end({Status::kFailed, kShownEnough});
     if (run_) tick_run(elapsed);
     if (run_ && stopped_ && !run_->coordinator()) abandon_launch_if_stuck(elapsed);
     if (dispatcher_) dispatcher_->tick(elapsed);
@@ -269,7 +274,8 @@ class Cluster::Impl {
 
   bool needs_all_ = true;  // of the machines that it asks for
   bool all_have_joined_ = false;
-  std::optional<Outcome> stopped_;  // what ends every run
+  std::optional<Outcome> stopped_;          // what ends every run
+  std::function<bool()> has_shown_enough_;  // of run_
   WallDuration stuck_{};
   bool all_complete_ = true;
 };

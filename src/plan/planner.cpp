@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <nlohmann/json.hpp>
 #include <set>
 
 #include "base/seconds.hpp"
+#include "cluster/monitor/status.hpp"
 #include "placement/placement.hpp"
 #include "sync/window/schedule.hpp"
 
@@ -16,6 +18,42 @@ constexpr double kCloseToBest = 1.1;
 
 // What a sample does not show: 125 kB in the kernel, and 60 kB while a checkpoint is made.
 constexpr double kUnseenBytesPerHost = 185e3;
+
+void require_complete(const Outcome& outcome, size_t machines) {
+  if (outcome.status == Outcome::Status::kRefused) throw InputError("{}", outcome.reason);
+  if (outcome.status != Outcome::Status::kComplete)
+    throw Error("the sample on {} machines was aborted: {}", machines, outcome.reason);
+}
+
+// Nothing says what programs without flows will send, and their first moments cost far more than the rest. So
+// they are run beyond the `least` sample, for a sample's packets or a few seconds. Returns a sample's length
+// for that, and shortens the workload if they end by then.
+Duration scout(LoadedExperiment trial, Cluster& cluster, Duration least, Workload& workload,
+               const Path& output) {
+  constexpr double kSecondsMax = 2;
+  const VirtualTime least_end = sample_of(trial.experiment, kTimeZero, least).stop;
+  if (least_end == trial.experiment.stop) return least;
+  trial.experiment = sample_of(std::move(trial.experiment), kTimeZero, workload.length);
+  std::optional<std::pair<double, double>> enough;  // packets and seconds
+  const auto has_shown_enough = [&] {
+    const nlohmann::json summary = summary_at_hand(output);
+    if (summary.value("virtual_ns", int64_t{0}) < to_ns(least_end)) return false;
+    const double packets = summary.at("packets").at("sent"), seconds = summary.at("wall_s");
+    if (!enough) enough = {packets + kSamplePackets, seconds + kSecondsMax};
+    return packets >= enough->first || seconds >= enough->second;
+  };
+  const auto machines = static_cast<uint32_t>(cluster.machines().size());
+  require_complete(cluster.run({.output = output,
+                                .load = [&] { return trial; },
+                                .workers = machines,
+                                .quiet = true,
+                                .has_shown_enough = has_shown_enough}),
+                   machines);
+  const nlohmann::json summary = summary_at_hand(output);
+  const VirtualTime reached = time_from_ns(summary.at("virtual_ns").get<int64_t>());
+  if (summary.at("status") == "complete") workload.length = std::max<Duration>(reached - kTimeZero, 1ns);
+  return least + std::max(reached - least_end, Duration{});
+}
 
 // One machine, two, all of them, and a size in between; but none that cannot hold the hosts.
 std::vector<Sample> take_samples(const LoadedExperiment& trial, Cluster& cluster, Duration length,
@@ -38,9 +76,7 @@ std::vector<Sample> take_samples(const LoadedExperiment& trial, Cluster& cluster
     const Outcome outcome =
         cluster.run({.output = output, .load = [&] { return trial; }, .workers = size, .quiet = true});
     if (outcome.status == Outcome::Status::kRefused && !samples.empty()) break;
-    if (outcome.status == Outcome::Status::kRefused) throw InputError("{}", outcome.reason);
-    if (outcome.status != Outcome::Status::kComplete)
-      throw Error("the sample on {} machines was aborted: {}", size, outcome.reason);
+    require_complete(outcome, size);
     samples.push_back(read_sample(output, std::max(kTimeZero, trial.experiment.stop - length), threads));
   }
   return samples;
@@ -149,7 +185,9 @@ Plan make_plan(const LoadedExperiment& loaded, Cluster& cluster, const PlanOptio
     throw InputError("one worker has no boundary to measure. Give two or more, such as --local 2.");
   const Experiment& experiment = loaded.experiment;
   Plan plan{estimate_workload(experiment)};
-  const Duration length = options.sample > 0s ? options.sample : sample_length(experiment, plan.workload);
+  Duration length = options.sample > 0s ? options.sample : sample_length(experiment, plan.workload);
+  if (options.sample == 0s && !experiment.traffic)
+    length = scout(loaded, cluster, length, plan.workload, scratch / "scout");
   plan.profile = profile_load(experiment, plan.workload, length);
   LoadedExperiment trial = loaded;
   trial.experiment = sample_of(std::move(trial.experiment), plan.profile.typical, length);

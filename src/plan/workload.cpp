@@ -154,9 +154,9 @@ Workload estimate_workload(const Experiment& experiment) {
 
 Duration sample_length(const Experiment& experiment, const Workload& workload) {
   constexpr Duration kLengthMin = 600us;
-  constexpr double kPackets = 50'000;
   if (workload.flow_bytes <= 0) return kLengthMin;
-  const double share = std::min(1.0, kPackets * Topology(experiment.topology).mtu() / workload.flow_bytes);
+  const double share =
+      std::min(1.0, kSamplePackets * Topology(experiment.topology).mtu() / workload.flow_bytes);
   return std::max<Duration>(kLengthMin,
                             std::chrono::ceil<std::chrono::microseconds>(workload.length * share));
 }

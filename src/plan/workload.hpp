@@ -17,8 +17,10 @@ struct Workload {
 // Without running it: each host's link serves its flows in turn, from when their waits could end.
 Workload estimate_workload(const Experiment& experiment);
 
+inline constexpr double kSamplePackets = 50'000;
+
 // Long enough for the load to outweigh what a run costs without any, however slow the links or rare the
-// flows.
+// flows. Without flows, only a run can tell that, and this is the least.
 Duration sample_length(const Experiment& experiment, const Workload& workload);
 
 struct LoadProfile {

@@ -26,6 +26,9 @@ struct Job {
   std::optional<Outcome> ended;            // if so, and only the results are to be written
   std::optional<Interregnum> interregnum;  // if so, and it goes on
   Epochs followed;                         // likewise: those that it has noted as it stored them
+  // Asked now and then of a run that is alone. Once it says so, the run ends for good at its last commit,
+  // and its outcome counts as complete.
+  std::function<bool()> has_shown_enough;
   // Called first, on another thread. It throws Error if `output` no longer lies in the folder that was meant.
   std::function<void()> check_place = [] {};
 };

@@ -63,3 +63,15 @@ def test_a_trickle_after_a_short_load_is_not_taken_for_the_load(lab):
         began = time.monotonic()
         answer = slowlight("plan", lab.inputs / "e.yaml", "--threads", 1, "--epoch", "10ms", "--json").stdout
         assert 0 < json.loads(answer)["predictions"][0]["wall_s"] < 30 * (time.monotonic() - began)
+
+
+@pytest.mark.parametrize("limit, virtual_s", [([], 1000), (["-c", "101"], 1)], ids=["endless", "ends"])
+def test_the_start_of_programs_without_traffic_is_not_taken_for_their_whole_run(lab, limit, virtual_s):
+    """The samples hold about a quarter of the packets or all, so on any machine they bound the prediction."""
+    (lab.inputs / "e.yaml").write_text(yaml.safe_dump({
+        "stop": "1000s", "topology": fat_tree(1, 1, 2),
+        "programs": [{"hosts": 0, "run": ["ping", "-4q", "-i", "0.01", *limit, "h1"]}]}))
+    began = time.monotonic()
+    plan = json.loads(slowlight("plan", lab.inputs / "e.yaml", "--threads", 1, "--json").stdout)
+    assert 0 < plan["predictions"][0]["wall_s"] < 100 * (time.monotonic() - began)
+    assert plan["virtual_ns"] == pytest.approx(virtual_s * 1e9, rel=0.1)
