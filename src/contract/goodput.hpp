@@ -59,6 +59,8 @@ enum class GoodputBasis : uint8_t {
   kAwaitsReport,  // they are for a player, which tells
   kUnknown,       // nobody tells
   kReport,        // this is what a player has told
+  kLateIn,        // these two are in no row: see LateLoadSample
+  kLateOut,
 };
 
 // With its receiver, a flow of goodput.csv.
@@ -88,7 +90,7 @@ struct NewBytesRing {
 };
 
 // With a start of kNever it is in no interval: a report from before the window, or else a part of the load
-// that no report will tell. See OpaqueLoadSample.
+// that no report will tell. See OpaqueLoadSample and LateLoadSample.
 struct Receipt {
   VirtualTime start;  // of the interval
   uint64_t bytes;

@@ -38,6 +38,13 @@ DatagramEndpoint::~DatagramEndpoint() {
   pending_stamps_.release(ip_.arena());
 }
 
+// Most packet sockets get copies of what another socket reads.
+[[gnu::cold, gnu::noinline]] void DatagramEndpoint::count_late(const Datagram& datagram) {
+  if (!is_players || datagram.loopback || (kind != Kind::kUdp && kind != Kind::kRaw)) return;
+  const uint32_t headers = datagram.ip().header_bytes() + (kind == Kind::kUdp ? sizeof(UdpHeader) : 0);
+  ip_.nic().goodput().count_late(datagram.time, datagram.bytes - std::min<uint32_t>(headers, datagram.bytes));
+}
+
 int DatagramEndpoint::bind(Address address, bool port_later) {
   if (!ip_.may_bind(address.ip) || (kind == Kind::kPing && is_group(address.ip))) return -EADDRNOTAVAIL;
   if (Bindings* ports = layer_.ports_for(kind)) {

@@ -172,6 +172,8 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
 
   void pop() {
     const Datagram& datagram = queue_.front();
+    if (ip_.nic().goodput().is_read_late(datagram.time, ip_.now())) [[unlikely]]
+      count_late(datagram);
     queued_bytes_ -= datagram.bytes + kOverheadBytes;
     if (datagram.borrowed) [[likely]] {
       --borrowed_;
@@ -228,6 +230,7 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
   int route_by_interface(Dispatch& dispatch) const;
   bool admit(const Datagram& datagram);
   void free_copy(const Datagram& datagram);
+  void count_late(const Datagram& datagram);
   int bind_anywhere();
   void set_local_ip(uint32_t ip);
   void send_with_extras(const Draft& draft, const Dispatch& dispatch);
@@ -259,6 +262,7 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
   std::array<uint32_t, 8> icmp_filter{};  // a raw socket does not get the ICMP types whose bits are set
   int checksum_offset = -1;               // IPV6_CHECKSUM: where a raw socket's packets have one
   bool header_included = false;           // a raw socket's program writes the IP header
+  bool is_players = false;                // its program is given the flows
   bool is_nic_queue = false;              // a packet socket gets its packets from NicQueues, and no copies
   ReceiveRing* ring = nullptr;
   uint16_t ether_type = 0;  // what a packet socket listens for

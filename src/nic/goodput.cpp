@@ -53,6 +53,11 @@ DatagramOwners& GoodputMeter::owners() {
   if (bytes != 0 && basis != contract::GoodputBasis::kAwaitsReport) list({kNever, bytes, {.basis = basis}});
 }
 
+void GoodputMeter::count_late(VirtualTime came, uint32_t bytes) {
+  using enum contract::GoodputBasis;
+  list({kNever, bytes, {.basis = load_.covers(came) ? kLateOut : kLateIn}});
+}
+
 void GoodputMeter::count_report(VirtualTime time, contract::FlowKey flow, uint64_t bytes) {
   flow.basis = contract::GoodputBasis::kReport;
   list({time < watch_.window.from ? kNever : watch_.start_for_reports(time), bytes, flow});

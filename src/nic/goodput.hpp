@@ -87,6 +87,12 @@ class GoodputMeter {
       sort_load(bearer.flow, in_load);
   }
 
+  // Whether a player that goes by when it reads a datagram counts it on the wrong side of the load's period.
+  bool is_read_late(VirtualTime came, VirtualTime read) const {
+    return load_.covers(came) != load_.covers(read);
+  }
+  void count_late(VirtualTime came, uint32_t bytes);
+
   // A player has read so many bytes for the first time.
   void count_report(VirtualTime time, contract::FlowKey flow, uint64_t bytes);
   // A player counts those in a ring, and so holds none back. An empty report says so.
@@ -134,6 +140,7 @@ class GoodputMeter {
   contract::Port& port_;
   const uint32_t hosts_;
   bool has_others_ = false;
+  const Period load_ = watch_.load;
   Period only_in_load_;  // arrival times of packets that lie wholly in the load's period, and are in no table
   Period watched_;       // and of all that may touch the one or the other
 };

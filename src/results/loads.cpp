@@ -108,7 +108,7 @@ std::optional<uint64_t> Loads::Host::new_bytes(size_t players, size_t programs) 
   std::optional<uint64_t> datagrams = in_datagrams;
   if (!has_streams && reported && !is_apportioned) datagrams = reported;
   if (!has_streams && !datagrams && carried_min() == carried_max() && programs == players) return carried();
-  if (!datagrams) return std::nullopt;
+  if (!datagrams || late > carried() / kRepeatsDivisor) return std::nullopt;
   return std::clamp(plain + std::min(*datagrams, under_way_to), carried(), goodput);
 }
 
@@ -139,6 +139,10 @@ void Loads::add_epoch(const Segment& records) {
   for (const OpaqueLoadSample& sample : measurements_of<OpaqueLoadSample>(records)) {
     host_of(sample).others_goodput += sample.others_bytes;
     host_of(sample).unknown_goodput += sample.unknown_bytes;
+  }
+  for (const LateLoadSample& sample : measurements_of<LateLoadSample>(records)) {
+    host_of(sample).late_in += sample.in_bytes;
+    host_of(sample).late_out += sample.out_bytes;
   }
   for (const ReceiptSample& sample : measurements_of<ReceiptSample>(records)) {
     host_of(sample).run_goodput += sample.bytes;
@@ -194,6 +198,8 @@ std::optional<std::string> Loads::read_reports() {
     is_bad[id] = rows ? 0 : 1;
     host.is_straddled = is_straddled(id);
     if (!rows || host.is_straddled) return;
+    if (rows->in_run == 0)
+      host.late = std::min(std::max(host.late_in, host.late_out), host.carried_max() - host.carried_min());
     host.reported_by_some = rows->in_period;
     if (have_all_reported(folder, players[id])) host.take_report(rows->in_period, rows->in_run);
     host.in_datagrams = reported_in_datagrams(folder, players[id], host.run_goodput);
@@ -213,6 +219,7 @@ bool Loads::is_in_doubt() const {
     carried += host.carried();
     const uint64_t doubt = host.reported ? 0 : host.carried_max() - host.carried_min();
     repeats += streams_are_flows ? std::min(doubt, host.in_datagrams ? 0 : host.run_opaque) : doubt;
+    repeats += host.late;
     headers += std::min(doubt, excess(host.run_goodput, host.due_to));
     if (host.is_apportioned)
       headers += std::min(host.carried_max() - host.carried_min(), host.goodput - host.carried());
@@ -242,12 +249,13 @@ void Loads::write_table() const {
   TableFile table(
       context().files, kLoadTableName,
       "host,offered_bytes,goodput_bytes,carried_bytes,run_received_bytes,run_opaque_bytes,received_bytes,"
-      "straddled");
+      "straddled,late_bytes");
   for (HostId id = 0; id < hosts_.size(); ++id) {
     const Host& host = hosts_[id];
     const auto goodput = host.new_bytes(players[id].size(), programs[id]);
-    table.add_row("{},{},{},{},{},{},{},{:d}\n", id, offered_to(id), goodput ? std::to_string(*goodput) : "",
-                  host.carried(), host.run_goodput, host.run_opaque, host.goodput, host.is_straddled);
+    table.add_row("{},{},{},{},{},{},{},{:d},{}\n", id, offered_to(id),
+                  goodput ? std::to_string(*goodput) : "", host.carried(), host.run_goodput, host.run_opaque,
+                  host.goodput, host.is_straddled, host.late);
   }
   table.flush();
 }

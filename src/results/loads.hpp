@@ -7,7 +7,7 @@
 // all but meet. Where only the players of streams are silent, the two ways are joined.
 //
 // Players go by when they read bytes. So a host's reports are set aside if a pause has held bytes back across
-// either end of the period.
+// either end of the period. What a player has itself read so late stays in doubt.
 #pragma once
 
 #include "results/load_figures.hpp"
@@ -40,6 +40,8 @@ class Loads : public LoadFigures {
     std::optional<uint64_t> in_datagrams;  // without `reported`: by all its players of those
     bool is_apportioned = false;           // `reported` is the period's share of a report on the whole run
     bool is_straddled = false;
+    uint64_t late_in = 0, late_out = 0;  // see LateLoadSample
+    uint64_t late = 0;                   // the most by which those have made its reports wrong
 
     void take_report(uint64_t in_period, uint64_t in_run);
     uint64_t estimate() const;

@@ -234,6 +234,17 @@ struct OpaqueLoadSample {
   uint64_t unknown_bytes = 0;  // that nobody can free of repeats
 };
 
+// Of players' datagrams that came on one side of an end of that period, and left their sockets on the other.
+// Only the model's stack tells.
+struct LateLoadSample {
+  using Plain = void;
+  static constexpr const char* kKind = "load.late";
+
+  uint64_t host = 0;
+  uint64_t in_bytes = 0;   // came before the period, and left in it
+  uint64_t out_bytes = 0;  // came in it, and left after it
+};
+
 // All of a host's goodput in the epoch.
 struct ReceiptSample {
   using Plain = void;

@@ -16,7 +16,13 @@ bool HostGoodput::take(contract::Port& port, const Context& context, HostId host
   if (count > contract::Port::kReceiptsMax) return false;
   for (uint32_t i = 0; i < count; ++i) {
     const auto [start, bytes, flow] = read_once(port.receipts[i]);
-    if (!context.topology.can_send(flow.source) || flow.basis > contract::GoodputBasis::kReport) return false;
+    if (!context.topology.can_send(flow.source) || flow.basis > contract::GoodputBasis::kLateOut)
+      return false;
+    if (flow.basis >= contract::GoodputBasis::kLateIn) {
+      (flow.basis == contract::GoodputBasis::kLateIn ? totals_.late_in_bytes : totals_.late_out_bytes) +=
+          bytes;
+      continue;
+    }
     if (is_after_end && flow.basis != contract::GoodputBasis::kReport) continue;
     if (!context.topology.has(flow.source)) continue;  // the table has no rows for switches' messages
     if (start == kNever && flow.basis != contract::GoodputBasis::kReport) {
@@ -45,13 +51,14 @@ void HostGoodput::count_for_flow(const contract::GoodputWatch& watch, Period who
 
 void HostGoodput::close_epoch(const contract::Port& port, const Context& context, HostId host,
                               VirtualTime held_since, Segment& segment) {
-  const auto [stream_bytes, opaque_bytes, load_bytes, stream_load_bytes, others, unknown, last_for_player] =
-      std::exchange(totals_, {});
+  const auto [stream_bytes, opaque_bytes, load_bytes, stream_load_bytes, others, unknown, last_for_player,
+              late_in, late_out] = std::exchange(totals_, {});
   if (context.traffic) {
     add_measurement(segment, LoadSample{host, load_bytes});
     if (stream_load_bytes != 0 && port.config.program_count > 1)
       add_measurement(segment, StreamLoadSample{host, stream_load_bytes});
     if (others + unknown != 0) add_measurement(segment, OpaqueLoadSample{host, others, unknown});
+    if (late_in + late_out != 0) add_measurement(segment, LateLoadSample{host, late_in, late_out});
     if (stream_bytes + opaque_bytes != 0)
       add_measurement(segment, ReceiptSample{host, stream_bytes + opaque_bytes, opaque_bytes});
   }

@@ -11,7 +11,8 @@ namespace slowlight::supervisor {
 
 class HostGoodput {
  public:
-  // Empties the port's totals and list. False if they make no sense. After the run's end only reports count.
+  // Empties the port's totals and list. False if they make no sense. After the run's end only reports count,
+  // and what they lack.
   bool take(contract::Port& port, const Context& context, HostId host, bool is_after_end);
 
   // The payload of a packet that an RDMA NIC has accepted, which came in during `whole`: for the totals, and
@@ -40,6 +41,7 @@ class HostGoodput {
     uint64_t stream_bytes = 0, opaque_bytes = 0, load_bytes = 0, stream_load_bytes = 0;
     uint64_t others_load_bytes = 0, unknown_load_bytes = 0;
     VirtualTime last_for_player;
+    uint64_t late_in_bytes = 0, late_out_bytes = 0;
   };
 
   Totals totals_;  // of the epoch

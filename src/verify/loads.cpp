@@ -17,11 +17,11 @@ std::vector<LoadRow> Rules::read_loads(const Record& record) const {
   TableReader row(
       record.folder / "loads.csv",
       "host,offered_bytes,goodput_bytes,carried_bytes,run_received_bytes,run_opaque_bytes,received_bytes,"
-      "straddled");
+      "straddled,late_bytes");
   while (row.next()) {
     row.expect(row.integer(0) == std::ssize(rows), "host {} should come next", rows.size());
     rows.push_back({row.integer(1), row.integer(6), row.integer(3), row.integer(4), row.integer(5),
-                    row.integer(7) != 0});
+                    row.integer(7) != 0, row.integer(8)});
     const int64_t least = std::max(row.integer(3), row.integer(6) - row.integer(5));
     row.expect(row.text(2).empty() ? row.integer(5) != 0
                                    : row.integer(2) >= least && row.integer(2) <= row.integer(6),
@@ -289,7 +289,7 @@ void Loads::check_carried(const Settings& settings) const {
   if (record_.summary.virtual_ns == 0 && !exists(record_.folder / "loads.csv"))
     return expect_claim(summary_, "/flows/carried_load", {});
 
-  int64_t carried = 0, headers = 0, doubt = 0, opaque_doubt = 0;
+  int64_t carried = 0, headers = 0, doubt = 0, opaque_doubt = 0, late = 0;
   const std::vector<LoadRow> rows = record_.rules.read_loads(record_);
   const std::vector<int64_t> offered = offered_by_host();
   const auto players = players_by_host(settings, rows.size());
@@ -319,6 +319,7 @@ void Loads::check_carried(const Settings& settings) const {
         row.carried != std::clamp(reported.value_or(is_joined ? row.carried : by_share), least, most))
       throw BadRecord("loads.csv and flows.csv disagree on the bytes for h{}", id);
     carried += row.carried;
+    late += row.late;
     if (report && reported && !report->is_exact(row))
       headers += std::min(most - least, row.goodput - row.carried);
     if (reported) continue;
@@ -328,7 +329,7 @@ void Loads::check_carried(const Settings& settings) const {
   }
   bool all_play = true;
   for (const YAML::Node& program : items_of(settings.at("programs"))) all_play &= plays_flows(program);
-  const bool is_known = (all_play ? opaque_doubt : doubt) <= carried / 100 && headers <= carried / 10;
+  const bool is_known = (all_play ? opaque_doubt : doubt) + late <= carried / 100 && headers <= carried / 10;
   expect_claim(summary_, "/flows/carried_load", is_known ? load_of(carried, to_ns) : json());
 }
 

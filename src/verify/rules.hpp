@@ -27,6 +27,7 @@ struct LoadRow {
   int64_t carried = 0;
   int64_t run_goodput = 0, run_opaque = 0;
   bool is_straddled = false;  // its reports do not count
+  int64_t late = 0;           // by which they may be wrong
 };
 
 using JobSizes = std::map<std::string, int64_t>;  // how many flows each has, by its class

@@ -139,6 +139,21 @@ def test_a_pause_over_an_end_of_the_period_leaves_right_loads_or_none(lab, guest
     slowlight("verify", output.path)
 
 
+@pytest.mark.parametrize("changes, is_late", [
+    ({"host": {"cpu": "counted"}}, True), ({"host": {"cpu": "counted"}, "stop": "500us"}, True), ({}, False)],
+    ids=["reads afterwards", "never reads", "keeps up"])
+def test_a_player_that_reads_late_gives_no_loads(lab, changes, is_late):
+    output = lab.run(experiment(
+        program("all", GUESTS / "transport", "{index}", "{flows}"), topology=fat_tree(1, 1, 4),
+        traffic={"sizes": "200kB", "load": 0.5, "duration": "400us"},
+        measure={"goodput": "all", "interval": "100us", "to": "500us"}, **changes))
+    cells = [row["goodput_bytes"] for row in output.table("loads.csv")]
+    assert (output.summary["flows"]["carried_load"] is None, "" in cells) == (is_late, is_late)
+    if not is_late:
+        assert sum(map(int, cells)) == pytest.approx(total(output.table("goodput.csv")), rel=0.01)
+    slowlight("verify", output.path)
+
+
 def test_an_ipv6_option_is_no_goodput(lab):
     receive = "import socket; s = socket.socket(10, socket.SOCK_DGRAM); s.bind(('::', 9)); s.recv(200)"
     send = ("import socket; s = socket.socket(10, socket.SOCK_DGRAM);"

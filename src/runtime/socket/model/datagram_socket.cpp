@@ -3,6 +3,7 @@
 #include <linux/net_tstamp.h>
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
+#include "runtime/sched/host.hpp"
 
 namespace slowlight::runtime {
 
@@ -10,6 +11,7 @@ DatagramSocket::DatagramSocket(int domain, int type, int protocol, DatagramEndpo
     : InetSocket(domain, type, protocol), endpoint_(stack().datagrams(), relay_, kind, protocol) {
   endpoint_.ipv6 = endpoint_.is_of_ipv6_socket = domain == AF_INET6;
   endpoint_.ipv6_only = endpoint_.ipv6 && kind != DatagramEndpoint::Kind::kUdp;
+  endpoint_.is_players = endpoint_.ip().config().programs[this_process().program].plays_flows;
   take_program_priority();
 }
 
