@@ -219,6 +219,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [A type for a guest's pointers, and an order for the runtime](guest-pointers-and-the-runtimes-order.md)
 - [The time to a first run](build-time.md)
 - [Where the documents disagreed](conflicts-in-the-manual.md)
+- [Promises that the manual had weakened](weakened-promises.md)
 - [A manual that a newcomer can use](the-manual.md)
 - [Scenarios: fault rules, backgrounds, includes and named switches](scenarios.md)
 - [The targets of 0efd1d1c](targets-of-model-7.md)
