@@ -74,8 +74,11 @@ def await_progress(output, ns, recoveries=0):
     """Returns the workers' process ids, once the run has committed so much after so many recoveries."""
     def reached():
         now = status(output)
-        return (now["state"] == "running" and now["committed_ns"] >= ns and now["recoveries"] >= recoveries
-                and [partition["pid"] for partition in now["partitions"]])
+        if now["state"] != "running" or now["recoveries"] < recoveries:
+            return None
+        # `status` gives no figure while workers may bring more of a lost folder.
+        committed = output.virtual_ns if now["committed_ns"] is None else now["committed_ns"]
+        return committed >= ns and [partition["pid"] for partition in now["partitions"]]
     return while_alive(output, reached)
 
 

@@ -41,13 +41,13 @@ def test_a_file_that_an_argument_names_is_shown(lab):
     assert (output.text(0), output.summary["warnings"]) == ("window = 64\nlinked\n", [])
 
 
-def test_a_complete_run_warns_of_the_machines_files_and_of_listings_that_lack_some(lab):
+def test_a_complete_run_warns_of_the_machines_files_and_not_of_a_whole_listing(lab):
     (lab.path / "outside").write_text("x")
     (lab.path / "named").write_text("import json")  # for which Python lists the script's folder
     settings = experiment(reader(lab, "/etc/shadow", "../absent"), program(0, "/usr/bin/python3", "../named"))
     output = lab.run(settings, "--local", 2)
     [warning] = output.summary["warnings"]
-    assert warning.endswith(f"under `show`: /etc/shadow, {lab.path}") and warning in output.process.stdout
+    assert warning.endswith("under `show`: /etc/shadow") and warning in output.process.stdout
     os.remove(output.path / "summary.json")
     os.remove(lab.path / "outside")
     slowlight("resume", output.path)
