@@ -38,6 +38,23 @@ TEST_F(Fitness, a_run_that_needs_all_its_machines_waits_for_the_one_that_restart
   EXPECT_EQ(at_work().size(), 16);
 }
 
+TEST_F(Fitness, it_goes_on_without_one_that_sits_out_and_waits_for_it_at_the_next_start) {
+  start({.workers = 16}, 16);
+  fewest_ = 16;
+  lose(3);
+  const size_t committed = coordinator_->history().epochs.size();
+  pass(60s);
+  ASSERT_EQ(coordinator_->phase(), Phase::kRunning) << log_;
+  EXPECT_GT(coordinator_->history().epochs.size(), committed + 10);
+  lose(15);
+  join(15);
+  pass(60s);
+  ASSERT_EQ(coordinator_->phase(), Phase::kGathering) << log_;
+  join(3);
+  pass(2s);
+  EXPECT_EQ(at_work().size(), 16) << log_;
+}
+
 TEST_F(Fitness, it_waits_no_longer_than_some_join_timeouts) {
   start({.policy = {.join_timeout = 30s}, .workers = 2}, 2);
   fewest_ = 2;

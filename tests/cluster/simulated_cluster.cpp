@@ -108,7 +108,7 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
   void send(WorkerId id, const Message& message) override {
     const auto* release = std::get_if<message::Release>(&message.body);
     if ((release && release->forget) || std::holds_alternative<message::Forget>(message.body))
-      cluster_.copies_are_damaged_ = true;
+      cluster_.on_copies_forgotten();
     const auto* run = std::get_if<message::RunEpoch>(&message.body);
     require(!run || !run->replay || !cluster_.is_gentle_,
             "an epoch is replayed, although nothing has failed");
@@ -201,11 +201,15 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
   void notify(const std::string& text) override {
     cluster_.report_.restores += text.starts_with("restoring the checkpoint");
     cluster_.report_.reliefs += text.ends_with("takes its place");
-    cluster_.report_.resizes += text.starts_with("going on with");
+    if (uint32_t size = 0; std::sscanf(text.c_str(), "going on with %u", &size) == 1) {
+      ++cluster_.report_.resizes;
+      has_shrunk_ = size < coordinator_->workers().assigned().size();
+    }
     cluster_.report_.passed_over += text.ends_with("so the run goes on without it");
     cluster_.report_.slow_restores += text.find("has not fetched its part") != text.npos;
     cluster_.report_.vacancies += text.ends_with("goes on from where it is");
-    cluster_.report_.retreats += text.find("may have been too large") != text.npos;
+    cluster_.report_.retreats +=
+        text.find("may have been too large") != text.npos && std::exchange(has_shrunk_, false);
     cluster_.report_.comparisons += text.find("the two agree") != text.npos;
     cluster_.report_.failed_audits += text.starts_with("the audit failed");
     if (text.ends_with("second copy again")) is_refilled_ = true;
@@ -241,7 +245,7 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
   std::vector<std::shared_ptr<Wire>> wires_;  // by WorkerId
   std::map<size_t, Pins> pins_;               // by the epoch that was to be committed next
   ToyTeams teams_;
-  bool is_refilled_ = false;
+  bool is_refilled_ = false, has_shrunk_ = false;
   uint32_t checked_recoveries_ = 0;
 };
 

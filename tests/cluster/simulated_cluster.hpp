@@ -41,7 +41,7 @@ struct SimulationReport {
   uint32_t reliefs = 0;         // of a slow worker by a spare
   uint32_t slow_restores = 0;   // that were given up
   uint32_t vacancies = 0;       // losses that needed no restore
-  uint32_t retreats = 0;        // from shares that may have been too large
+  uint32_t retreats = 0;        // from a smaller size, whose shares may have been too large
   uint32_t waits_for_room = 0;  // of workers, that the coordinator has allowed
   uint32_t imports = 0;
   uint32_t halts = 0;  // for a latecomer that had more
@@ -49,6 +49,7 @@ struct SimulationReport {
   uint32_t comparisons = 0;
   uint32_t failed_audits = 0;
   uint32_t refused_joints = 0;  // of two attempts that differ
+  uint32_t left_empty = 0;      // a lost folder, by two histories that differ
   uint32_t mismatches = 0;      // of a program that is not deterministic
 };
 
@@ -106,6 +107,7 @@ class SimulatedCluster {
   void on_folder_lost(bool is_restored);
   void check_nothing_is_left_behind(const History& history, std::span<const MachineId> joined);
   void check_dismissal(const std::optional<Coordinator>& coordinator, const WorkerPool& rest);
+  void on_copies_forgotten();
   void check_ledger();
   void on_begun(const History& history);
   void on_published(const Manifest& manifest, const Segment& epoch);

@@ -125,6 +125,16 @@ void SimulatedCluster::check_dismissal(const std::optional<Coordinator>& coordin
           "a worker is let go with the second copy of a commit");
 }
 
+// At the end, or if the run was refused before it began.
+void SimulatedCluster::on_copies_forgotten() {
+  if (published_.empty()) return;
+  copies_are_damaged_ = true;
+  SimulatedEpochDisk ledger = machines_[kHead].disk.after_power_cut(published_.size());
+  const auto history = load_history(ledger);
+  require(history && history->end() >= published_.back().end && (history->is_complete() || has_audit_bug),
+          "the copies go before the folder has the whole run for good");
+}
+
 void SimulatedCluster::check_ledger() {
   const auto history = awaits_rebuild_ || !unproven_.empty() ? load_manifests(machines_[kHead].disk)
                                                              : load_history(machines_[kHead].disk);
@@ -191,6 +201,7 @@ void SimulatedCluster::on_rebuild_failed(const Outcome& outcome) {
     const bool is_rebuilt = load_run(ledger).has_value();
     require(is_rebuilt || (published_.empty() && outcome.reason.ends_with("the output folder has neither")),
             "the output folder is said to have a history that it lacks");
+    report_.left_empty = !is_rebuilt;
     if (is_rebuilt) check_results();
   }
   if (outcome.reason == "no run") {
@@ -211,8 +222,10 @@ void SimulatedCluster::on_ended(const Outcome& outcome, uint32_t recoveries) {
     return crash(kHead, false);
   }
   // A second flip may strike the last attempt to be rid of the first.
-  if (outcome.status == Status::kFailed && std::exchange(flips_, 0) - toys_.flips_left == 2)
+  if (outcome.status == Status::kFailed && std::exchange(flips_, 0) - toys_.flips_left == 2) {
+    require(outcome.reason.starts_with("the audit failed"), "two flips failed the run, and not by the audit");
     return crash(kHead, false);
+  }
   report_.mismatches = outcome.status == Status::kFailed;
   require(has_audit_bug == outcome.reason.starts_with("the audit failed"), "a bug and a flip were confused");
   require(outcome.status == Status::kComplete || !toys_.is_deterministic || has_audit_bug,

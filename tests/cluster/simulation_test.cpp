@@ -81,7 +81,7 @@ TEST(Simulation, so_does_a_run_whose_machines_return_late_to_a_lost_or_restored_
 
 TEST(Simulation, a_result_is_one_attempts_though_reruns_differ_and_any_copies_are_lost) {
   const auto [first, count] = seeds(300);
-  uint32_t refused = 0, complete = 0;
+  uint32_t refused = 0, complete = 0, left_empty = 0;
   for (uint64_t seed = first; seed < first + count; ++seed) {
     SimulatedCluster cluster(seed, PlantedBug::kNone);
     cluster.loses_sites = cluster.reruns_differ = true;
@@ -89,10 +89,11 @@ TEST(Simulation, a_result_is_one_attempts_though_reruns_differ_and_any_copies_ar
     if (count == 1) fmt::print("{}", report.log);
     EXPECT_EQ(report.violation, "") << "replay it with SLOWLIGHT_SEEDS=" << seed << ":1";
     refused += report.refused_joints;
+    left_empty += report.left_empty;
     complete += report.mismatches == 0;
   }
   fmt::print("{} joints were refused, and {} runs completed\n", refused, complete);
-  EXPECT_TRUE(count < 300 || (refused > 0 && complete > 0));
+  EXPECT_TRUE(count < 300 || (refused > 0 && complete > 0 && left_empty > 0));
 }
 
 TEST(Simulation, an_epoch_that_fails_the_audit_is_run_again_unless_it_always_does) {

@@ -51,9 +51,10 @@ def test_a_load_through_a_series_of_faults(stage, expected_with, load):
     stage.reach(0.9)
     stage.boot(victim)
     stage.reach(1.4)
-    stage.cut(1, ["output"])
-    stage.outage("1 is not heard", 1, after=2, ridden_out=True)
-    stage.heal(1)
+    unheard = next(name for name in (1, 0) if name != victim)  # the victim may still be a spare
+    stage.cut(unheard, ["output"])
+    stage.outage(f"{unheard} is not heard", 1, after=2, ridden_out=True)
+    stage.heal(unheard)
     stage.reach(1.9)
     victim = stage.pause_a_member(0, 1, 2, 3)
     stage.destroy(victim)

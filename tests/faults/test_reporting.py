@@ -30,16 +30,17 @@ def test_a_pause_during_a_move_shows_in_an_epoch(stage, expected):
     """A paused newcomer holds the roll call open for a second, in which one that has work is paused too."""
     stage.run(3, *PATIENT, "--set", "dilation=3000")
     stage.reach(0.5)
-    stage.kill(2)
+    newcomer = stage.pause_a_member(2, 1)
+    stage.kill(newcomer)
     stage.wait_for(lambda: "new progress" in stage.log())
-    stage.boot(2)
+    stage.boot(newcomer)
     stage.wait_for(lambda: "takes its share" in stage.log())
-    stage.signal(signal.SIGSTOP, 2)
+    stage.signal(signal.SIGSTOP, newcomer)
     shares, since = stage.log(0).count("running partition"), time.time()
     stage.wait_for(lambda: stage.log(0).count("running partition") > shares or
                    any(now["asked"] > since and now["state"] == "frozen" for now in stage.statuses()))
     stage.signal(signal.SIGSTOP, 0)
-    stage.signal(signal.SIGCONT, 2)
+    stage.signal(signal.SIGCONT, newcomer)
     stage.outage("0 paused as the shares are given out", 3, after=3, ridden_out=True)
     stage.signal(signal.SIGCONT, 0)
     assert stage.assert_promises_held(expected)["recoveries"] == 1

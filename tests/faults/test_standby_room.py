@@ -37,10 +37,11 @@ def test_a_standby_waits_for_room_for_its_term(stage):
     file.write_text("""
         topology: {fat_tree: {racks_per_pod: 2, hosts_per_rack: 1}}
         programs: [{run: [sleep, "3000"]}]
-        stop: 3000s
+        stop: 12s
         dilation: 1""")
     stage._coordinate(1, "run", file, "-o", stage.output)
     stage.stand_by("standby", disk / "copy")
+    stage.wait_for((disk / "copy/committed/run").exists)
     stage.boot(0)
     stage.wait_for(lambda: "is following" in stage.log())
     await_commits(stage)
@@ -51,4 +52,5 @@ def test_a_standby_waits_for_room_for_its_term(stage):
     stage.signal(signal.SIGCONT, 0)
     until(stage, lambda: "goes on if room is made" in stage.log("standby"))
     (disk / "filler").unlink()
-    until(stage, lambda: "new progress" in stage.log("standby"))
+    assert stage.exit_status("standby") == 0 and "new progress" in stage.log("standby"), stage.log("standby")
+    subprocess.run([SLOWLIGHT, "verify", disk / "copy"], check=True)

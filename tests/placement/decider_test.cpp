@@ -58,7 +58,7 @@ TEST(Decider, costly_programs_that_pass_for_a_slow_machine_are_spread_all_the_sa
   Imagined run;
   run.heat_is_packets = false;
   run.heat_pod(3, 8);
-  EXPECT_THAT(run.run(100), SizeIs(Le(3U)));
+  EXPECT_THAT(run.run(100), SizeIs(Le(2U)));
   EXPECT_LE(run.placement.imbalance(std::vector<double>(16, 1), run.loads), 1.2);
 }
 
@@ -146,12 +146,29 @@ TEST(Decider, nothing_moves_near_the_end_of_a_run) {
 
 TEST(Decider, a_hot_spot_that_moves_on_after_each_shift_is_chased_ever_more_rarely) {
   Imagined run;
-  size_t shifts = 0;
+  size_t shifts = 0, early = 0;
   for (int epoch = 0; epoch < 100; ++epoch) {
     run.heat_pod(shifts % 16, 4);
     shifts += run.run(1).size();
+    if (epoch < 50) early = shifts;
   }
   EXPECT_THAT(shifts, AllOf(Ge(2U), Le(20U)));
+  EXPECT_LT(shifts - early, early);
+}
+
+TEST(Decider, chasing_a_hot_spot_that_keeps_moving_pays_though_shifts_are_dear) {
+  const auto pace = [](bool is_chased) {
+    Imagined run;
+    run.outlook.shift_s = 3;
+    double progress = 0, wall_s = 0;
+    for (uint32_t epoch = 0; epoch < 96; ++epoch) {
+      run.heat_pod(epoch / 8, 4);
+      progress += 1 / run.round_s();
+      wall_s += 1 + (is_chased ? run.outlook.shift_s * run.run(1).size() : 0);
+    }
+    return progress / wall_s;
+  };
+  EXPECT_GE(pace(true), pace(false));
 }
 
 TEST(Decider, a_choked_machine_gives_way_to_a_spare_or_else_to_nobody) {

@@ -60,6 +60,8 @@ TEST(CostModel, a_finer_cut_s_costs_say_nothing_about_whole_pods) {
   const CostModel by_pods(std::array{samples[1]}, std::array{partitionings[1]});
   EXPECT_DOUBLE_EQ(CostModel(samples, partitionings).window(partitioning_for(16), 2).compute_s,
                    by_pods.window(partitioning_for(16), 2).compute_s);
+  // From one sample, the work of all is taken to grow by the fifth root of their number.
+  EXPECT_NEAR(by_pods.window(partitioning_for(16), 2).compute_s / sample_for(16).compute_s, 1.32, 0.01);
 }
 
 TEST(CostModel, an_idle_exchange_grows_far_slower_than_the_cluster) {

@@ -190,6 +190,7 @@ class Simulation {
         shift = {place(placement.partitions, shifts_), [] { return nullptr; }, to_ns(now_) % 2 == 0};
       if (shift) shift->placement.cut = placement.cut;
       at_work = runs.size();
+      std::string shape;  // at the epoch's end, since running on may change it
       network.run(
           [&](PartitionId id) {
             if (uint32_t windows = id % 3; !was_late)
@@ -201,6 +202,7 @@ class Simulation {
                 (!shift || !std::ranges::binary_search(shift->placement.team(), id)))
               return report(id);
             results[id] = runs[id]->run_epoch(order, stores[id], shift ? &*shift : nullptr);
+            if (id == first && !runs[id]->plan().sits_out()) shape = runs[id]->exchange().shape_name();
             if (is_late) {
               if (!runs[id]->plan().sits_out()) bound = runs[id]->plan().skew_bound;  // after a shift
               runs[id]->run_on(order, [] { return false; });
@@ -230,8 +232,8 @@ class Simulation {
         outcome_.seen.insert("shift");
       }
       // The next incarnation gets them from here.
-      if (has_same_team && !is_late) {
-        EXPECT_EQ(costs.shape, runs[first]->exchange().shape_name());
+      if (has_same_team) {
+        EXPECT_EQ(costs.shape, shape);
       }
       EXPECT_EQ(costs.parks_bodies, runs[first]->exchange().parks_bodies());
       if (has_same_team && runs[first]->exchange().has_one_step() != had_one_step)

@@ -182,9 +182,10 @@ def test_tcp_plays_no_flow_late_for_the_connections_of_later_ones(lab, traffic):
 
 
 @pytest.mark.parametrize("starts_us", [[1200, 1400, 1410], [1200]], ids=["others are open", "none is"])
-def test_tcp_lets_no_flow_wait_for_a_syn_that_was_lost_ahead_of_it(lab, starts_us):
-    faults = [{"link": "tor0<>h1", "down": True, "at": "150us", "until": "250us"}]
-    output = lab.run(experiment(player("tcp", "--ahead", 1000), topology=fat_tree(1, 1, 2, latency="1us"),
+@pytest.mark.parametrize("ahead, at", [((), "1us"), (("--ahead", 1000), "150us")], ids=["default", "1 ms"])
+def test_tcp_lets_no_flow_wait_for_a_syn_that_was_lost_ahead_of_it(lab, starts_us, ahead, at):
+    faults = [{"link": "tor0<>h1", "down": True, "at": at, "until": "250us"}]
+    output = lab.run(experiment(player("tcp", *ahead), topology=fat_tree(1, 1, 2, latency="1us"),
                                 traffic=write_flows(lab, [f"0,1,1000,{us}000" for us in starts_us]),
                                 faults=faults))
     assert output.summary["packets"]["dropped"] >= 1

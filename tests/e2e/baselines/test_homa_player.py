@@ -31,9 +31,12 @@ def test_hosts_that_are_cut_off_hold_up_no_other_flow(lab, silent):
     assert times[15:] == pytest.approx(times_ms(others), rel=0.01)
 
 
-def test_goodput_ends_with_what_has_come_of_unfinished_requests(lab):
+@pytest.mark.parametrize("window", [{}, {"to": "3ms"}])
+def test_goodput_ends_with_what_has_come_of_unfinished_requests(lab, window):
     settings = listing(lab, [(1, 0, 5000, 100), (1, 0, "endless", 4000)], TEST_GUESTS / "homa_over_udp",
-                       topology=fat_tree(1, 1, 2), stop="4100us", measure={"goodput": 0})
+                       topology=fat_tree(1, 1, 2), stop="4100us", measure={"goodput": 0, **window})
     settings["programs"][0]["env"] = {"UNDER_WAY": "1"}
-    # The stand-in's bytes come in UDP, so no row can take them. The label does not count.
-    assert f"has {5000 + 492} bytes that had not come" in str(lab.run(settings).summary["warnings"])
+    output = lab.run(settings)
+    assert output.text(0).split() == ["1,0,0,5000", "1,0,0,492"]  # less the label
+    # The host has taken both. The stand-in's bytes come in UDP, so no row of goodput can.
+    assert f"has {5000 + 492} bytes that had not come" in str(output.summary["warnings"])

@@ -177,6 +177,23 @@ def test_a_robbed_machine_sits_out_and_is_taken_back_with_no_restore(lab):
     assert "2 of the 3 workers start" in events(output) and "restoring" not in events(output)
 
 
+def test_a_replay_moves_work_off_a_robbed_machine_too(lab):
+    machines, settings = with_a_bench(lab, 4)
+    output = machines.start(settings, 4, "--epoch", "200ms", "--checkpoint-every", "1h")
+    pids = await_progress(output, 1)
+    while_alive(output, lambda: len(output.table("epochs.csv")) > 20)  # a shift needs an epoch's end
+    kill(pids[max(while_alive(output, lambda: team(output)))])
+    while_alive(output, lambda: "restoring" in events(output))
+    at_work = while_alive(output, lambda: [each["pid"] for each in status(output)["partitions"]
+                                           if each["clock_ns"] and each["next_ns"] < 100_000 * MS])
+    with robbed(at_work[0]):
+        pattern = "(?s)restoring.*?(elements move|new progress)"
+        news = while_alive(output, lambda: re.search(pattern, events(output)))
+    assert news[1] == "elements move"
+    await_progress(output, 1, recoveries=1)
+    stop_and_verify(output)
+
+
 def test_the_team_still_changes_beside_a_vacant_partition(lab):
     output, pids = start_with_a_bench(lab, 4)
     members = while_alive(output, lambda: team(output))

@@ -1,6 +1,6 @@
 """--workers auto."""
 from harness import PATIENCE_S, experiment, fat_tree, flow_experiment, program, slowlight, wait_until
-from machines import WITH_TOKEN, Machines, events, status, while_alive
+from machines import WITH_TOKEN, Machines, await_progress, events, status, while_alive
 from sweeps.test_pool import Pool
 
 # Its windows are so short that one worker is hundreds of times as fast as several, on any machine.
@@ -62,13 +62,22 @@ def test_it_needs_machines_to_choose_from(lab):
     assert "--workers" in none.process.stderr
 
 
-def test_a_stronger_machine_that_comes_gets_the_work(lab):
+def test_a_stronger_machine_gets_the_work_when_it_comes_and_when_it_comes_back(lab):
     machines = Machines(lab)
-    machines.add("weak")
+    weak = machines.add("weak")
     output = lab.start(CHATTY, "--listen", machines.address, "--workers", "auto", env=WITH_TOKEN)
-    while_alive(output, lambda: output.virtual_ns > 0)
+
+    def await_work_on(worker):
+        while_alive(output, lambda: await_progress(output, 1) == [worker.pid])
+        reached_ns = output.virtual_ns
+        while_alive(output, lambda: output.virtual_ns > reached_ns)
+
+    await_work_on(weak)
     strong = machines.add("strong", threads=3)
-    while_alive(output,
-                lambda: [each["pid"] for each in status(output).get("partitions", [])] == [strong.pid])
+    await_work_on(strong)
+    strong.terminate()
+    assert strong.wait(PATIENCE_S) == 0
+    await_work_on(weak)
+    await_work_on(machines.add("strong", threads=3))
     stop(output)
     slowlight("verify", output.path)

@@ -53,13 +53,21 @@ def test_a_lone_flow_is_never_quicker_than_its_ideal(lab, seed):
              for _ in range(40)]
     rows = ["{},{},{},{}".format(*chance.sample(range(8), 2), size, (1 + 10 * i) * 1_000_000)
             for i, size in enumerate(sizes)]
-    flows = play(lab, program("all", TEST_GUESTS / "lone_flow_static", "{index}", "{flows}"), rows, seed=seed,
-                 topology={**topology, "mtu": mtu}, faults=faults, host={"call_cost": "1ns"},
-                 switch={"port_buffer": "10MB", "latency": "300ns", **switch})
-    for flow, size in zip(flows[:6] if faults else flows, sizes):  # a detour may be quicker
+
+    def flows_on(topology, faults):
+        return play(lab, program("all", TEST_GUESTS / "lone_flow_static", "{index}", "{flows}"), rows,
+                    seed=seed, topology={**topology, "mtu": mtu}, faults=faults, host={"call_cost": "1ns"},
+                    switch={"port_buffer": "10MB", "latency": "300ns", **switch})
+
+    flows = ideals = flows_on(topology, faults)
+    if faults:  # A detour may be quicker, so later flows are held to a network that never had the links.
+        ends, graph = set(faults[0]["link"].split("<>")), topology["graph"]
+        links = [link for link in graph["links"] if set(link["between"]) != ends]
+        ideals = flows[:6] + flows_on({"graph": {**graph, "links": links}}, [])[6:]
+    for flow, ideal, size in zip(flows, ideals, sizes, strict=True):
         # The ideal keeps packets in order, but a short last one is stored and forwarded sooner.
         short_ns = (size % full + 28 + 38) * 8 / min(RATES_GBPS) if size > full and size % full else 0
-        assert int(flow["fct_ns"]) >= int(flow["ideal_ns"]) - short_ns, flow
+        assert int(flow["fct_ns"]) >= int(ideal["ideal_ns"]) - short_ns, flow
     assert min(float(flow["slowdown"]) for flow in flows) < 1.01, "an ideal is something that can be reached"
 
 

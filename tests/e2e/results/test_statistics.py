@@ -5,8 +5,8 @@ from collections import Counter
 
 import pytest
 
-from harness import (PATIENCE_S, TEST_GUESTS, experiment, fat_tree, flow_experiment, program, slowlight,
-                     wait_until)
+from harness import (GUESTS, PATIENCE_S, TEST_GUESTS, experiment, fat_tree, flow_experiment, program,
+                     slowlight, wait_until)
 from machines import kill, status
 from report_data import data_of_report
 
@@ -101,9 +101,13 @@ def test_flows_that_are_under_way_are_carried(lab):
     assert flows.summary["flows"]["carried_load"] == pytest.approx(4096 / 4194, abs=0.01)
 
 
-@pytest.mark.parametrize("player", ["tcp", "transport"])
-def test_an_overload_carries_what_arrived_within_the_period(lab, player):
-    settings = rack(lab, player, 2, traffic={"sizes": "10kB", "load": 2, "duration": "1ms"})
+@pytest.mark.parametrize("player, reports, within",
+                         [("tcp", False, 1e-6), ("tcp", True, 0.001), ("transport", True, 0.01)])
+def test_an_overload_carries_what_arrived_within_the_period(lab, player, reports, within):
+    """A player reports bytes as it reads them, and so a little later than goodput has them."""
+    silent = program("all", "env", "-u", "SLOWLIGHT_LOAD_TO_NS", GUESTS / player, "{index}", "{flows}")
+    settings = rack(lab, player if reports else silent, 2, show=[str(GUESTS)],
+                    traffic={"sizes": "10kB", "load": 2, "duration": "1ms"})
     carried = verified(lab, settings).summary["flows"]["carried_load"]
     measured = verified(lab, {**settings, "measure": {"goodput": "all", "interval": "100us"}})
     assert 0.85 < carried < 0.98
@@ -115,7 +119,7 @@ def test_an_overload_carries_what_arrived_within_the_period(lab, player):
         own = sum(column(flows, "bytes")) / sum(column(goodput, "bytes"))
         assert 0.98 < own < 1 if player == "tcp" else own == 1
         expected += own * sum(column([row for row in goodput if int(row["start_ns"]) < 1_100_000], "bytes"))
-    assert carried == pytest.approx(expected / 25e6, rel=0.001 if player == "tcp" else 0.01)  # as read
+    assert carried == pytest.approx(expected / 25e6, rel=within)
 
 
 def test_a_transports_own_headers_are_not_carried_load(lab):

@@ -6,7 +6,7 @@
 // second long request times out. Half of those have arrived, and the others only in part, as does a copy of
 // one that has. With CUT_OFF, requests to the hosts below that number are lost, and time out together after a
 // millisecond of silence. The tenth time is the last. With UNDER_WAY, half of a request of 1,000 bytes has
-// come from h1.
+// come from h1, and the rows of new bytes are printed at the end.
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/ioctl.h>
@@ -14,6 +14,8 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <csignal>
+#include <cstdio>
 #include <cstdlib>
 #include <cstring>
 #include <map>
@@ -22,6 +24,8 @@
 #include <string>
 #include <thread>
 #include <vector>
+
+#include "common/reports.hpp"
 
 namespace {
 
@@ -50,6 +54,17 @@ struct SocketState {
   uint32_t port, call_count;
 };
 
+// As the player shows it to its host.
+struct NewRows {
+  uint64_t count;
+  struct {
+    int64_t time;
+    guest::Origin origin;
+    uint64_t bytes;
+  } rows[32];
+};
+
+const NewRows* new_rows;
 void* region;
 int limit_bytes = 10'000'000;
 int64_t held_bytes;
@@ -85,6 +100,14 @@ void send_bulk(int fd, sockaddr_in to, uint64_t bytes) {
   }
 }
 
+void print_new_rows(int) {
+  for (const auto& row : std::span(new_rows->rows, new_rows->count)) {
+    const auto& [host, port, own_port] = row.origin;
+    dprintf(STDOUT_FILENO, "%u,%u,%u,%lu\n", host, port, own_port, row.bytes);
+  }
+  _exit(0);
+}
+
 bool end_request(uint64_t call, Arguments& arguments) {
   const auto request = requests.extract(call);
   if (!request) return false;
@@ -113,6 +136,10 @@ int __wrap_setsockopt(int, int level, int, const void* value, socklen_t) {
 }
 
 int __wrap_ioctl(int fd, unsigned long request, SocketState* state) {
+  if (_IOC_TYPE(request) == 'S' && getenv("UNDER_WAY")) {
+    new_rows = reinterpret_cast<const NewRows*>(state);
+    signal(SIGTERM, print_new_rows);  // which the player's handler calls last
+  }
   if (_IOC_TYPE(request) != 'h') return static_cast<int>(syscall(SYS_ioctl, fd, request, state));
   for (const CallState& call : begun_again) state->calls[state->call_count++] = call;
   if (getenv("UNDER_WAY"))
