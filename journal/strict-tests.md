@@ -17,7 +17,7 @@ A second model listed the tests that excused more than they once had. For each, 
 | `tcp`'s carried bytes | Restored | A silent player's estimate is held to a millionth again. The thousandth is for one that reports bytes as it reads them. |
 | `test_tcp_lets_no_flow_wait_for_a_syn…` | Restored | It runs by default too, with the outage moved to when that SYN is now sent. |
 | `test_a_stronger_machine…` | Restored | The strong machine is drained, and comes back. |
-| A robbed worker in a replay | Restored | It had failed when the replay was one long epoch. It now waits for 20 epochs, and not for 5 s. |
+| A robbed worker in a replay | Restored | It had failed when the replay was one long epoch. It now waits for 20 epochs, and not for 5 s. On four crowded cores it takes one to two minutes. |
 | `costly_programs_that_pass…` | Restored | Two shifts at most |
 | `a_hot_spot_that_moves_on…` | Replaced | The old scenario at the old price takes 5 shifts for 1, so the new test asks that they pay. The later half must also have fewer shifts than the first. |
 | `a_finer_cut_s_costs…` | Restored | The figure is 1.32 and not 1, since the model now lets all work grow with the machines. |
