@@ -239,6 +239,8 @@ def epochs_have_no_gap(timeline):
 def commits_stay(timeline):
     ends = [0] + [int(epoch["end_ns"]) for epoch in timeline.epochs]
     known = [status for status in timeline.statuses if status["committed_ns"] is not None]
+    if len(known) < len(timeline.statuses) and not timeline.was_lost:
+        yield "status gave no figure for a folder that was never lost"
     for committed in sorted({status["committed_ns"] for status in known} - set(ends)):
         yield f"the commit at {committed} ns was taken back"
     started = [status["committed_ns"] for status in known if status["state"] != "starting"]

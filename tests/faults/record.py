@@ -81,6 +81,7 @@ class Timeline:
             [line for path in sorted(watched.rglob(f"{kind}*.jsonl")) for line in json_lines(path)]
             if watched else [] for kind in ("status", "clocks", "outages"))
         self.statuses.sort(key=lambda status: status["asked"])
+        self.was_lost = bool(watched) and (watched / "lost").exists()
 
 
 class Network:

@@ -151,6 +151,8 @@ class Stage:
         self._coordinate(workers, "sweep", *EXPERIMENT, "-o", self.output, *options)
 
     def resume(self, workers, *options):
+        if not (self.output / "committed/run").exists():
+            (self.watched / "lost").touch()
         self._coordinate(workers, "resume", self.output, *options)
 
     def log(self, name="head"):

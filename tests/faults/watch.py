@@ -7,6 +7,7 @@
 Whoever causes the faults adds WATCHED/outages.jsonl: {"what": ..., "from": ..., "to": ...} for each stretch
 of Unix time in which no clock may move. "ridden_out": true marks one that ends without a recovery, and
 "only_links": true one in which every worker still answers `status`. The machines' clocks must agree.
+An empty file WATCHED/lost says that the output folder had to be rebuilt.
 """
 import json
 import os

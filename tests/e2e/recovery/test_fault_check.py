@@ -112,6 +112,7 @@ DOCTORED_TIMELINES = [
     ("epochs_have_no_gap", lambda timeline: timeline.epochs.pop()),
     ("commits_stay", lambda timeline: timeline.statuses[-1].update(committed_ns=1)),
     ("commits_stay", lambda timeline: timeline.statuses[-1].update(committed_ns=0)),
+    ("commits_stay", lambda timeline: timeline.statuses[-1].update(committed_ns=None)),
     ("dilation_is_reported", lambda timeline: timeline.epochs[3].update(dilation=1)),
     ("dilation_is_reported", hide_the_pause),
 ]
