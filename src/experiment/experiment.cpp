@@ -347,7 +347,7 @@ Experiment resolve_experiment(Document& document, const Path& file,
   experiment.vars = read_vars(root["vars"]);
   experiment.programs = read_programs(root["programs"], experiment);
   read_program_classes(root, experiment);
-  if (!is_stored) refuse_unused_paths(root["host"], experiment, runs);
+  if (!is_stored) refuse_unused_paths(root["host"], experiment, runs, overrides);
   refuse_restarts_of_players(root["faults"], experiment);
   require_true_clocks_for_flows(root["host"], experiment);
   add_telemetry_hint(topology, experiment);

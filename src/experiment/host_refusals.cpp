@@ -4,6 +4,7 @@
 #include <map>
 
 #include "experiment/host_times.hpp"
+#include "experiment/overrides.hpp"
 
 namespace slowlight {
 namespace {
@@ -91,7 +92,14 @@ FilesRuns runs_of(const Document& file) {
   return runs;
 }
 
-void refuse_unused_paths(const Setting& section, const Experiment& experiment, FilesRuns runs) {
+void refuse_unused_paths(const Setting& section, const Experiment& experiment, FilesRuns runs,
+                         const std::vector<std::string>& overrides) {
+  // A sweep may give such a key other values.
+  for (const std::string& each : overrides) {
+    runs.have_several_nics |= keys_overlap(each, "host.nics");
+    for (size_t i = 0; i < experiment.programs.size(); ++i)
+      runs.have_other_programs |= keys_overlap(each, fmt::format("programs.{}.run.0", i));
+  }
   const bool is_player_alone = experiment.host.rdma && !runs.have_other_programs &&
                                std::ranges::all_of(experiment.programs, is_rdma_player);
   const bool may_loop_back = experiment.host.rdma && !is_player_alone;  // between two queue pairs

@@ -25,6 +25,7 @@ struct FilesRuns {
 FilesRuns runs_of(const Document& file);
 
 // The sockets' times where only the `rdma` player runs, and `internal_rate` where nothing stays in a host.
-void refuse_unused_paths(const Setting& section, const Experiment& experiment, FilesRuns runs);
+void refuse_unused_paths(const Setting& section, const Experiment& experiment, FilesRuns runs,
+                         const std::vector<std::string>& overrides);
 
 }  // namespace slowlight

@@ -53,6 +53,8 @@ def test_what_the_player_would_not_obey_is_refused_unless_a_rival_needs_it(lab, 
     variants = {"own": {}, "rival": {"programs": [program("all", "tcp", "{index}", "{flows}")]}}
     output = lab.run({**settings, "variants": variants, "variant": "own"})
     slowlight("run", output.path / "experiment.yaml", "-o", lab.path / "again")
+    varied = "host.nics=1" if key == "internal_rate" else "programs[0].run[0]=rdma"
+    lab.run(settings, "--set", varied)  # as a sweep over rivals does
 
 
 @pytest.mark.parametrize("payload, polls", [({}, 1), ({"payload": "fresh"}, 0)])
