@@ -160,6 +160,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [One home for statistics](statistics.md)
 - [Goodput is what the receiving stack says](goodput.md)
 - [Counters that are always on](counters.md)
+- [HomaModule from a fast host to a slow one](homa-on-unequal-links.md)
 - [Taking work off the coordinator](deriving-results.md)
 - [A report for a paper](figures.md)
 - [Figures in files, and against a setting](figure-files.md)
