@@ -21,4 +21,9 @@ struct CallTimes {
   Duration saturated{};  // of `working`: see runtime/sched/call_meter.hpp
 };
 
+struct MeteredTimes {
+  CallTimes calls;
+  Duration pressed{};  // see runtime/sched/call_meter.hpp
+};
+
 }  // namespace slowlight::contract

@@ -369,7 +369,7 @@ struct Port {
   VirtualTime last_exit;    // of a process; kept by the host
   uint64_t dropped_unsent;  // packets, by Linux's stack since time zero
   TransportCounts tcp_counts;
-  CallTimes call_times;              // set once its programs are gone, or the run has ended
+  MeteredTimes call_times;           // set once its programs are gone, or the run has ended
   uint64_t has_sent_datagram;        // to another host, so that it may hold a repeat which no stack can see
   uint32_t traps, slices;            // handled and ended so far, for the watchdog to allow for. They wrap.
   VirtualTime computing_since;       // of the oldest free computation at the last slice's end; or time zero

@@ -14,10 +14,17 @@ struct Activity {
     nics |= 1U << index;
   }
 
+  void add(const Activity& later) {
+    for (const Direction direction : {kSent, kReceived}) bytes[direction] += later.bytes[direction];
+    packets += later.packets;
+    nics |= later.nics;
+  }
+
   uint64_t bytes[2] = {};  // on the wire
   uint32_t packets = 0;
   uint16_t nics = 0;            // a bit for each that was used
   bool has_overflowed = false;  // a socket
+  bool has_filled_unwatched_ring = false;
 };
 
 // An Activity's spells of overflow. One lasts from its first to its last before the ring's reader catches up.

@@ -56,6 +56,10 @@ void Counters::add_epoch(const CommittedEpoch& epoch) {
     if (counts.host >= hosts_.size()) throw Error("a segment counts for an unknown host");
     hosts_[counts.host] = counts;
   }
+  for (const auto& [host, time] : measurements_of<PressedHost>(epoch.records)) {
+    if (host >= hosts_.size()) throw Error("a segment counts for an unknown host");
+    pressed_[host] = time;
+  }
   for (const auto& [host, nic, counts] : measurements_of<RdmaCounts>(epoch.records))
     rows_[place_of(host, nic)].rdma = counts;
   for (const auto& [node, bytes] : measurements_of<QueuePeaks>(epoch.records)) {
@@ -159,7 +163,7 @@ double Counters::share_held_back(HostId host, const HostFlows& flows) const {
 
   constexpr Duration kQuietEnd = 100us;  // a run goes on so long after its last flow
   const Duration without_flows = std::max(end_ - kQuietEnd, flows.until) - kTimeZero - flows.time;
-  const double working_min = std::min((calls.working - without_flows) / time, 1.0);
+  const double working_min = std::min(std::max(calls.working - without_flows, pressed_[host]) / time, 1.0);
   const double link_use = 8 * static_cast<double>(std::max(flows.bytes_sent, flows.bytes_received)) /
                           time.count() /
                           static_cast<double>(context_.topology.uplink(nic_of(host)).rate.bits_per_second);

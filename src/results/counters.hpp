@@ -45,6 +45,7 @@ class Counters final : public Output {
   const OutputContext& context_;
   std::vector<Row> rows_;  // by node, and then by NIC if hosts have several
   std::vector<HostCounts> hosts_;
+  std::vector<Duration> pressed_ = std::vector<Duration>(hosts_.size());
   std::optional<ProgramCounters> programs_;  // once the run has ended
   VirtualTime end_;
 };

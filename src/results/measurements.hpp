@@ -128,7 +128,16 @@ struct HostCounts {
   contract::CallTimes calls;
 };
 
-// The same for an RDMA NIC. Left out while it is nothing.
+// See runtime/sched/call_meter.hpp. Left out while it is nothing.
+struct PressedHost {
+  using Plain = void;
+  static constexpr const char* kKind = "counts.pressed";
+
+  uint64_t host = 0;
+  Duration time{};
+};
+
+// HostCounts' like for an RDMA NIC. Left out while it is nothing.
 struct RdmaCounts {
   using Plain = void;
   static constexpr const char* kKind = "counts.rdma";

@@ -306,8 +306,10 @@ void Host::close_epoch(Segment& segment) {
                           .has_sent_datagram = read_once(port_.has_sent_datagram) != 0,
                           .has_call_times = programs_alive_ == 0 || interval_.is_after_end(),
                           .tcp = read_once(port_.tcp_counts),
-                          .calls = read_once(port_.call_times)};
+                          .calls = read_once(port_.call_times.calls)};
   add_measurement(segment, counts);
+  if (const Duration pressed = read_once(port_.call_times.pressed); pressed != 0ns)
+    add_measurement(segment, PressedHost{id_, pressed});
   goodput_.close_epoch(port_, context_, id_, doze_ ? doze_->held_since() : kNever, segment);
   output_.close_epoch(segment);
 }

@@ -156,6 +156,13 @@ def test_a_lone_program_may_wait_for_its_ring_without_a_call(lab):
     assert output.digest == lab.run(settings, "--local", 3).digest
 
 
+def test_a_spin_on_a_ring_is_polling_and_no_work(lab):
+    ask = program(1, "./drive", "ask", "h0", 1, 1, start="50ms")
+    output = lab.run(experiment(program(0, "./drive", "socket", "spin"), ask, host=with_bpf()))
+    row = output.table("counters.csv")[0]
+    assert int(row["call_ns"]) > 50_000_000 and int(row["call_ns"]) - int(row["polling_ns"]) < 1_000_000
+
+
 @pytest.mark.parametrize("way", ["sieve xdp 5", "socket poll"])
 def test_a_host_that_crashes_under_load_comes_back_without_its_pins_and_programs(lab, way):
     script = f"""ls /sys/fs/bpf; bpftool prog; echo fresh

@@ -202,3 +202,14 @@ def test_the_cards_checksum_costs_the_kernel_nothing(lab):
         return int(lab.run(experiment(sender, program(1, "./poll"), host={"overrides": [receiver]})).text(1))
 
     assert 0 < ns_to_read("1") == pytest.approx(ns_to_read("0"), rel=0.05)
+
+
+@pytest.mark.parametrize("instruction_cost, is_limited", [("135ps", True), ("10ps", False)])
+def test_a_receiver_whose_interrupts_hold_it_back_is_blamed(lab, instruction_cost, is_limited):
+    (lab.inputs / "one.csv").write_text("src,dst,bytes,start_ns\n0,1,20000000,100000\n")
+    slow = {"hosts": 1, "instruction_cost": instruction_cost, "linux": {"offloads": {"receive": False}}}
+    host = COUNTED_LINUX | {"cores": 2, "instruction_cost": "10ps", "overrides": [slow]}
+    output = lab.run(experiment(program("all", GUESTS / "tcp", "{index}", "{flows}"), host=host,
+                                topology=fat_tree(1, 1, 2), traffic={"file": "one.csv"}))
+    assert (output.summary["flows"]["slowdown"][0]["mean"] > 1.3) == is_limited
+    assert ("The CPU limited 1 host: h1" in str(output.summary["warnings"])) == is_limited

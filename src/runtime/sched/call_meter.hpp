@@ -5,7 +5,11 @@
 // wait is no sign by itself: a program that batches makes its batches smaller until it is always busy.
 //
 // A program that owns its NIC waits for packets by reading memory, which cannot be told from work. So if it
-// receives any, only the time for which its ring kept overflowing counts.
+// receives any, only the time for which its ring kept overflowing counts. So it is for a packet socket's ring
+// that no call has ever watched.
+//
+// A *spell* takes as many stretches, with the waits between them, as bring many packets. The host is
+// *pressed* for its work in those that its calls or its interrupts mostly fill, if the links had room.
 #pragma once
 
 #include <algorithm>
@@ -48,6 +52,8 @@ class CallMeter {
 
   void resume(VirtualTime now) {
     since_ = now;
+    spell_.activity.add(activity_);
+    if (spell_.activity.packets == 0 || spell_.activity.packets >= kPacketsOfSaturationMin) begin_spell(now);
     activity_ = {};
   }
 
@@ -67,29 +73,57 @@ class CallMeter {
     resume(now);
   }
 
+  void add_interrupt(Duration cost) { spell_.interrupts += cost; }
+
   bool rests() const { return since_ == kNever; }
 
   const contract::CallTimes& times() const { return times_; }  // up to the last rest
+  Duration pressed() const { return pressed_; }
 
  private:
   static constexpr uint32_t kPacketsOfSaturationMin = nic::Overflows::kPacketsMin;
 
+  struct Spell {
+    nic::Activity activity;
+    VirtualTime start;
+    Duration working_before{}, interrupts{};
+  };
+
+  bool may_have_spun() const {
+    return activity_.has_filled_unwatched_ring || (config_.nic_owner != contract::NicOwner::kStack &&
+                                                   activity_.bytes[nic::Activity::kReceived] != 0);
+  }
+
+  // Interrupts may run beside calls, or within their time.
+  [[gnu::noinline]] void begin_spell(VirtualTime now) {
+    const Duration work = std::max(times_.working - spell_.working_before, spell_.interrupts);
+    const Duration time = now - spell_.start;
+    if (spell_.activity.packets != 0 && 3 * work >= 2 * time && !may_have_spun() &&
+        had_room(spell_.activity, time))
+      pressed_ += work;
+    spell_ = {.start = now, .working_before = times_.working};
+  }
+
   [[gnu::noinline]] Duration time_behind(Duration stretch) const {
-    if (config_.nic_owner != contract::NicOwner::kStack && activity_.bytes[nic::Activity::kReceived] != 0)
-      return activity_.has_overflowed ? overflows_.total() : Duration{};
+    if (may_have_spun()) return activity_.has_overflowed ? overflows_.total() : Duration{};
+    return activity_.has_overflowed || had_room(activity_, stretch) ? stretch : Duration{};
+  }
+
+  bool had_room(const nic::Activity& activity, Duration time) const {
     Rate rate{0};
     for (uint32_t index = 0; index < config_.nics; ++index)
-      rate.bits_per_second += (activity_.nics >> index & 1) * config_.link_rates[index].bits_per_second;
+      rate.bits_per_second += (activity.nics >> index & 1) * config_.link_rates[index].bits_per_second;
     constexpr __uint128_t kBitPicoseconds = 8'000'000'000'000;
-    const __uint128_t capacity = __uint128_t{rate.bits_per_second} * to_ps(stretch);
-    const bool had_room = std::ranges::max(activity_.bytes) * kBitPicoseconds * 10 < capacity * 9;
-    return activity_.has_overflowed || had_room ? stretch : Duration{};
+    const __uint128_t capacity = __uint128_t{rate.bits_per_second} * to_ps(time);
+    return std::ranges::max(activity.bytes) * kBitPicoseconds * 10 < capacity * 9;
   }
 
   nic::Activity& activity_;  // since the stretch began
   const contract::HostConfig& config_;
   VirtualTime since_;  // kNever while it rests
   contract::CallTimes times_;
+  Spell spell_;
+  Duration pressed_{};
   const nic::Overflows& overflows_;
 };
 

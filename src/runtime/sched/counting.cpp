@@ -102,6 +102,7 @@ void owe_for_kernel(int64_t instructions) {
   Thread* thread = current.thread;
   if (host.is_dying) return;
   if (is_acting(thread)) return owe_instructions(*thread, instructions);
+  host.meter.add_interrupt(instructions * host.instruction_cost);
   host.cores->interrupt(instructions * host.instruction_cost);
 }
 

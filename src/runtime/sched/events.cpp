@@ -10,8 +10,7 @@ namespace slowlight::runtime {
 namespace {
 
 [[gnu::noinline, gnu::cold]] void publish_call_times(Host& host) {
-  host.meter.rest(host.core.now());
-  host.port->call_times = host.meter.times();
+  host.port->call_times = {host.meter.times(), host.meter.pressed()};
 }
 
 }  // namespace
@@ -24,6 +23,7 @@ namespace {
     host.core.advance_to(std::max(host.core.now(), port.terminate));
     terminate_programs();
     note_useful_call();
+    host.meter.rest(host.core.now());
     return publish_call_times(host);
   }
   if (host.terminated && host.rdma) {
@@ -37,7 +37,7 @@ namespace {
     flush_mapped_files();
     next_work = needs_more_time(next_work) ? port.horizon : kNever;
   } else if (host.programs_alive == 0) {
-    port.call_times = host.meter.times();
+    publish_call_times(host);
   }
   for (const Device& device : host.devices) device.end_activation();
   if (host.rdma) host.rdma->end_activation();

@@ -34,10 +34,12 @@ bool do_all_spin(Host& host) {
 
 void await_event(Host& host) {
   host.repeats.forget();
+  const VirtualTime start = now();
   for (bool has_run = false; !has_run && do_all_spin(host);) {
     has_run = host.next_event() < host.limit;
     step(host, kNever);
   }
+  if (now() != start) host.meter.end_polling(host.spin.calls != 0 ? host.spin.since : start, now());
 }
 
 Duration share_of(const JointWait& wait, const Thread& runnable) {

@@ -27,6 +27,15 @@ def test_a_loop_that_only_reads_a_ring_sees_its_packet_whether_or_not_it_is_skip
     assert lab.run(settings).digest == skipped.digest
 
 
+def test_a_loop_that_spins_on_a_ring_between_rare_packets_is_not_saturated(lab):
+    output = lab.run(experiment(program(0, TEST_GUESTS / "ring_spin", 600),
+                                program(1, "ping", "-q", "-c600", "-i0.001", "h0", start="1ms"),
+                                host={"cpu": "counted"}))
+    assert output.text(0) == "got 98 bytes\n"
+    assert output.summary["counters"]["saturated_ns"] == 0
+    assert "limited" not in str(output.summary["warnings"])
+
+
 def test_the_hosts_stack_is_silent_while_a_program_owns_the_nic_and_a_full_ring_drops(lab):
     output = run(lab, "q = Queue()\nfor count in 10, 1: sleep(1); q.send([frame(1)] * count)\n"
                       "sleep(1); print([packet[9] for _, packet in q.received()])",

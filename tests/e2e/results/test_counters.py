@@ -154,6 +154,20 @@ def test_the_closing_table_says_when_calls_limited_a_host(lab, command, rate, co
     assert len({(path / "counters.csv").read_text() for path in lab.path.glob("out*")}) == 1
 
 
+@pytest.mark.parametrize("packet_cost, is_limited", [("1500ns", True), ("0ns", False)])
+def test_a_host_that_idled_before_its_flow_is_blamed_all_the_same(lab, packet_cost, is_limited):
+    host = {"cpu": "counted", "packet_cost": packet_cost}
+    if not is_limited:
+        host |= {"call_cost": "10ns", "byte_cost": "0ns", "instruction_cost": "10ps"}
+    settings = one_flow(lab, "transport", host=host)
+    (lab.inputs / "one.csv").write_text("src,dst,bytes,start_ns\n1,0,20000000,5000000\n")
+    output = run_everywhere(lab, settings)
+    assert ("The CPU limited" in str(output.summary["warnings"])) == is_limited
+    assert (output.summary["flows"]["slowdown"][0]["mean"] > 1.2) == is_limited
+    assert len({str(json.loads((path / "summary.json").read_text())["warnings"])
+                for path in lab.path.glob("out*")}) == 1
+
+
 @pytest.mark.parametrize("cost", ["10ns", "1ns"])
 def test_sctp_at_800_gbps_is_limited_by_its_calls(lab, cost):
     settings = one_flow(lab, "sctp", host={"call_cost": cost}, switch={"port_buffer": "30MB"},

@@ -121,6 +121,7 @@ class PacketSocket final : public DatagramSocket, private Waiter, private NicQue
   }
 
   uint32_t poll() override {
+    is_watched_ = true;
     const uint32_t events = DatagramSocket::poll() | (ring_.exists() && ring_.has_unread() ? POLLIN : 0);
     if (!transmit_ring_.exists()) return events;
     return transmit_ring_.is_full() ? events & ~(POLLOUT | POLLWRBAND) : events | POLLOUT;
@@ -366,6 +367,10 @@ class PacketSocket final : public DatagramSocket, private Waiter, private NicQue
   }
 
   void fill_ring(VirtualTime) {
+    if (nic::Nic& nic = endpoint_.ip().nic(); !is_watched_) {
+      nic.activity.has_filled_unwatched_ring = true;
+      if (ring_.is_half_empty()) nic.note_caught_up();
+    }
     for (; !endpoint_.queue().empty(); endpoint_.pop()) add_to_ring(endpoint_.queue().front());
     notify(POLLIN);
   }
@@ -377,7 +382,8 @@ class PacketSocket final : public DatagramSocket, private Waiter, private NicQue
   FileRef while_sending_;          // this socket, so that what was handed over leaves even if it is closed
   bool skips_bad_frames_ = false;  // PACKET_LOSS
   bool has_ring_version_ = false;
-  tpacket_stats counts_{};  // of the ring, since they were last asked for
+  bool is_watched_ = false;  // or else its ring's reader can wait only by spinning
+  tpacket_stats counts_{};   // of the ring, since they were last asked for
 };
 
 }  // namespace
