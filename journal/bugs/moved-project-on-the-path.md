@@ -1,8 +1,8 @@
-# A sweep did not go on in a moved project whose own folder was on the `PATH`
+# A sweep does not go on in a moved project whose own folder is on the `PATH`
 
 - **Found by:** a check of the manual's conflicts.
-- **How it showed:** "read the place of …/bin/tool, which has changed since".
-- **Cause:** The program was told its real place, so the identity had that.
-- **Fix:** One that is found within the experiment's folder starts as `./bin/tool`, and its `PATH` has the working folder's name. The identity has that relative place. A stored run keeps the answer that it had, so it finds its copies under their real names.
-- **Test:** `test_a_sweep_goes_on_in_a_moved_project_whose_own_folder_is_on_the_path` in `tests/e2e/sweeps/test_repeats.py`.
-- **Cost:** Such a program sees another `argv[0]` and `PATH`. One that is found outside that folder still has its place in the identity, as the manual says.
+- **How it showed, and cause:** see `tests/faults/known_bugs/sweeps/moved-project-on-the-path/README.md`.
+- **Tried:** 6ddeeeeb started such a program as `./bin/tool`, and gave its `PATH` the working folder's name. The sweep then went on, but [a script lost its folder](script-on-the-path-loses-its-folder.md) and [an environment compiled its modules again](environment-in-the-project-recompiles-its-modules.md). Those were worse than a refusal, so it was undone.
+- **Fix:** None. It is open. One would first have to let Python trust the compiled modules that it knows by working names, whatever their times.
+- **Test:** That case, which is expected to fail.
+- **Cost:** None.

@@ -147,9 +147,9 @@ void require_startable(const Setting& run, const Path& file, const Path& folder)
 
 std::string with_folder_of(const Path& program, OwnFolder place, const std::string& path) {
   const std::string folder = program.parent_path();
-  if (place == OwnFolder::kNowhere) return path;
-  return place == OwnFolder::kFirst || place == OwnFolder::kFirstWithin ? folder + ':' + path
-                                                                        : path + ':' + folder;
+  return place == OwnFolder::kFirst  ? folder + ':' + path
+         : place == OwnFolder::kLast ? path + ':' + folder
+                                     : path;
 }
 
 // As in [timeout, 5, python3, main.py].
@@ -207,9 +207,8 @@ Path told_interpreter(const ProgramSettings& program, const Path& interpreter) {
   return is_beside && word.find('/') != word.npos && word.find('{') == word.npos ? told : interpreter;
 }
 
-std::string path_of(const ProgramSettings& program, const Path& told) {
-  return with_folder_of(told.empty() ? Path(program.executable) : told, program.own_folder,
-                        std::string(kSystemPath));
+std::string path_of(const ProgramSettings& program) {
+  return with_folder_of(program.executable, program.own_folder, std::string(kSystemPath));
 }
 
 std::string interpreter_question(const ProgramSettings& program) {
@@ -252,14 +251,9 @@ Path find_executable(const Setting& run, const std::string& name, const Path& fo
   });
 }
 
-OwnFolder place_on_path(InputFiles& files, const Path& executable, const Path& folder) {
-  return decode<OwnFolder>(files.answer(InputFiles::path_question(executable), [&] {
-    const OwnFolder place = choose_place(executable);
-    if (place == OwnFolder::kNowhere || folder.empty() ||
-        !executable.native().starts_with((folder / "").native()))
-      return encode(place);
-    return encode(place == OwnFolder::kFirst ? OwnFolder::kFirstWithin : OwnFolder::kLastWithin);
-  }));
+OwnFolder place_on_path(InputFiles& files, const Path& executable) {
+  return decode<OwnFolder>(
+      files.answer(InputFiles::path_question(executable), [&] { return encode(choose_place(executable)); }));
 }
 
 }  // namespace slowlight

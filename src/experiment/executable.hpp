@@ -26,7 +26,7 @@ Path bundled_guest(const Path& name);
 
 // These two are for one that was found by a bare name.
 bool is_bundled(InputFiles& files, const Path& executable);
-OwnFolder place_on_path(InputFiles& files, const Path& executable, const Path& folder = {});
+OwnFolder place_on_path(InputFiles& files, const Path& executable);
 
 // A script finds its interpreter by a name, as `#!/usr/bin/env python3` and a shell do. If the launching
 // shell would find it outside the standard folders, as in an activated environment, this sets the program's
@@ -43,7 +43,7 @@ Path told_interpreter(const ProgramSettings& program, const Path& interpreter);
 // Where it has put the folder of `interpreter`.
 OwnFolder place_of_interpreter(const ProgramSettings& program, const Path& interpreter);
 
-// The standard PATH, with the program's own folder. `told` is another name for the program.
-std::string path_of(const ProgramSettings& program, const Path& told = {});
+// The standard PATH, with the program's own folder.
+std::string path_of(const ProgramSettings& program);
 
 }  // namespace slowlight

@@ -156,7 +156,7 @@ ProgramSettings read_program(const Setting& entry, const Experiment& experiment)
       fill_placeholders(program.argv[0], [&](auto var) { return var_value(experiment, var); }));
   program.executable = find_executable(entry["run"], name, experiment.folder);
   if (name.find('/') == name.npos) {
-    program.own_folder = place_on_path(entry.files(), program.executable, experiment.folder);
+    program.own_folder = place_on_path(entry.files(), program.executable);
     program.is_bundled = is_bundled(entry.files(), program.executable);
   }
   std::tie(program.start, program.latest_start) = read_start(entry["start"]);
@@ -284,11 +284,7 @@ std::vector<Launch> launch_for(const Experiment& experiment, HostId host) {
     auto env = base_environment(experiment, host);
     launch.name = launch.argv.at(0);
     launch.is_bundled = program.is_bundled;
-    if (moves_with_project(program.own_folder)) {
-      const Path within = Path(program.executable).lexically_relative(experiment.folder);
-      env["PATH"] = path_of(program, kDeepWorkingFolder / within);
-      launch.argv[0] = "." / within;
-    } else if (program.own_folder != OwnFolder::kNowhere) {
+    if (program.own_folder != OwnFolder::kNowhere) {
       env["PATH"] = path_of(program);
       // Python and its like find their libraries by looking for themselves.
       if (program.env.contains("PATH")) launch.argv[0] = program.executable;

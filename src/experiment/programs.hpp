@@ -23,11 +23,8 @@ struct ExpectedEnd {
   void serialize(auto& archive) { archive(anything, exit_status, signal); }
 };
 
-// Where a program's own folder joins the standard PATH, if the launching shell's PATH found it there. The
-// last two lie within the experiment's folder, and guests know them by their way from there.
-enum class OwnFolder : uint8_t { kNowhere, kFirst, kLast, kFirstWithin, kLastWithin };
-
-inline bool moves_with_project(OwnFolder place) { return place >= OwnFolder::kFirstWithin; }
+// Where a program's own folder joins the standard PATH, if the launching shell's PATH found it there.
+enum class OwnFolder : uint8_t { kNowhere, kFirst, kLast };
 
 struct ProgramSettings {
   std::vector<HostId> hosts;               // ascending

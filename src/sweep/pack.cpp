@@ -92,10 +92,8 @@ class Pack {
   // It is tied to its place, and its hash says nothing of it.
   static bool is_of_environment(const StoredInputs& run, const Path& program) {
     const Path settings = program.parent_path().parent_path() / "pyvenv.cfg";
-    const Path working = kWorkingFolder / settings.lexically_relative(run.inputs.experiment.folder);
-    return std::ranges::any_of(run.asked, [&](const Pin& pin) {
-      return is_file(pin) && (pin.path == settings || pin.path == working);
-    });
+    return std::ranges::any_of(run.asked,
+                               [&](const Pin& pin) { return is_file(pin) && pin.path == settings; });
   }
 
   static void give_by_path(const ProgramSettings& program, Document& run) {

@@ -58,10 +58,6 @@ class Places {
   Places(const Experiment& experiment, uint32_t model) : folder_(experiment.folder) {
     for (size_t index = 0; index < experiment.programs.size(); ++index) {
       const ProgramSettings& program = experiment.programs[index];
-      if (moves_with_project(program.own_folder)) {
-        within_[fmt::format("programs.{}", index)] = Path(program.executable).lexically_relative(folder_);
-        continue;
-      }
       if (program.argv.at(0).find('/') == std::string::npos) {
         found_.emplace_back(fmt::format("programs.{}", index), program.executable);
         if (model > kLastModelWithoutPlaces && !program.is_bundled) told_.insert(program.executable);
@@ -102,7 +98,6 @@ class Places {
 
   // A program's place counts if it is told that, or lies behind a link and so is read under another path.
   void add_places(const Pin& pin, std::map<std::string, std::string>& read) const {
-    for (const auto& [name, path] : within_) read.emplace(kPlace + name, percent_escaped(path));
     for (const auto& [name, path] : found_) {
       if ((pin.path == path && told_.contains(path)) ||
           (pin.kind == EntryKind::kLink && is_below(path + '/', pin.path)))
@@ -111,7 +106,6 @@ class Places {
   }
 
   std::string path_of(const std::string& name, const Path& folder) const {
-    if (within_.contains(name)) return within_.at(name);
     if (const auto found = std::ranges::find(found_, name, &Found::first); found != found_.end())
       return found->second;
     for (const auto& [start, searched] : searched_) {
@@ -127,9 +121,8 @@ class Places {
 
   std::string folder_;
   std::vector<Found> found_;
-  std::vector<Found> searched_;                // the folders of those, where they are on the guests' PATH
-  std::set<std::string> told_;                 // the paths of those that know where they lie
-  std::map<std::string, std::string> within_;  // those that were found in the folder, by their way from it
+  std::vector<Found> searched_;  // the folders of those, where they are on the guests' PATH
+  std::set<std::string> told_;   // the paths of those that know where they lie
   bool went_up_ = false;
 };
 

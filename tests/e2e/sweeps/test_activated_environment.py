@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from harness import program, slowlight
-from projects import ONE, attempt, project
+from projects import ONE, attempt, project, put
 
 TIMED = "sleep 0.001; date +%N"
 
@@ -80,3 +80,20 @@ def test_one_whose_python_is_given_by_its_path_is_packed_with_the_project(lab, a
     slowlight("pack", "out", "-o", "pack", cwd=lab.path)
     shutil.rmtree(lab.path / "exp")
     assert "1 of 1 runs have" in slowlight("sweep", "pack", "-o", "again", *ONE, cwd=lab.path).stdout
+
+
+def test_its_compiled_modules_are_trusted(lab, activated):
+    packages = next(lab.path.glob("exp/.venv/lib/*/site-packages"))
+    put(packages, {"tuning.py": ""})
+    subprocess.run(["/usr/bin/python3", "-m", "compileall", "-q", packages], check=True)
+    project(lab.path, "", programs=[program(0, "python3", "-c", "import tuning")])
+    sweep(lab, "1", env=activated)
+    assert not list((lab.path / "out/seed=1/hosts").rglob("*.pyc"))
+
+
+def test_a_script_in_it_finds_its_folder_from_any_other(lab, activated):
+    put(lab.path / "exp/.venv/bin", {"tool": "#!/bin/sh\ncd /tmp; cat $0.conf", "tool.conf": "50"})
+    (lab.path / "exp/.venv/bin/tool").chmod(0o755)
+    project(lab.path, "", programs=[program(0, "tool")])
+    sweep(lab, "1", env=activated)
+    assert (lab.path / "out/seed=1/hosts/h0/stdout").read_text() == "50"

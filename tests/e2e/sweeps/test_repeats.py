@@ -1,12 +1,11 @@
 """A sweep that is run again, or given again, keeps what it had."""
 import json
-import os
 import random
 
 import pytest
 
 from harness import fat_tree, program, slowlight
-from projects import ONE, attempt, project, put, rows
+from projects import ONE, attempt, project, rows
 
 
 def test_a_repeated_sweep_holds_its_inputs_once(lab):
@@ -17,22 +16,6 @@ def test_a_repeated_sweep_holds_its_inputs_once(lab):
     statuses = [path.stat() for path in (lab.path / "again").glob("*/committed/*/*")]
     first, second = [status.st_ino for status in statuses if status.st_size == 77_777]
     assert first == second
-
-
-def test_a_sweep_goes_on_in_a_moved_project_whose_own_folder_is_on_the_path(lab):
-    def sweep(root, folder, seeds, status=0):
-        return slowlight("sweep", "e.yaml", "--vary", f"seed={seeds}", "-o", "s", *ONE, cwd=root / "exp",
-                         env={**os.environ, "PATH": f"{root}/exp/{folder}:/usr/bin"}, status=status)
-
-    tools = {"bin/mine": "#!/bin/sh\nhelper", "bin/helper": "#!/bin/sh\necho $0", "other/mine": "#!/bin/sh"}
-    put(project(lab.path / "old", "", programs=[program(0, "mine")]).parent, tools)
-    for name in tools:
-        (lab.path / "old/exp" / name).chmod(0o755)
-    sweep(lab.path / "old", "bin", "1")
-    new = (lab.path / "old").rename(lab.path / "new")
-    sweep(new, "bin", "1,2")
-    assert len({path.read_text() for path in new.glob("exp/s/*/hosts/h0/stdout")}) == 1
-    sweep(new, "other", "1,2,3", status=2)
 
 
 def test_a_varied_key_is_kept_however_it_is_spelt(lab):
