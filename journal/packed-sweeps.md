@@ -34,7 +34,7 @@ A file that is only listed is still missing, since no run has a copy of it.
 |---|---|
 | The runs' results, the system's software, the bundled programs, and an installed Python that was found by name, such as pyenv's or conda's | Are left out. The programs' hashes stay. |
 | Any other program that was found by name | Is packed, and given by its path. Its folder stays on its `PATH`. A virtual environment's is refused. |
-| Included settings files, and the other names in Python's working folder and beside its modules | Are left out |
+| Included settings files | Are left out |
 | Files that were only tested for, or listed | Become stand-ins of their size, or empty ones. A link that was only listed leads nowhere. |
 | A folder that the launching shell added to `PATH`, such as an activated environment's | Becomes one of as many `x`, if nothing was found in it. That of a program given by a relative path stays. That of a program that is left out is the reader's to add. Otherwise the sweep is refused. |
 | A setting that is an absolute path of yours, or such a part of a variable named `*PATH`; a link that leaves the experiment's folder | Becomes a relative one, which a program may notice |

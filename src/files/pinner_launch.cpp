@@ -76,7 +76,7 @@ void Pinner::pin_launch_files() {
   hash_contents(seen);
   survey_ways();
   for (const Path& folder : visibility_.naming_passages()) survey_neighbours(folder);
-  if (earlier_.empty()) pin_listings_beside_python();
+  if (earlier_.empty() && may_run_python()) pin_listings_beside_python();
   if (policy_.bundled.size() < policy_.programs.size()) survey_surroundings();
   survey_software();
   for (const char* folder : kPackageFolders) survey_packages(folder);
@@ -226,14 +226,13 @@ void Pinner::survey_neighbours(const Path& folder) {
   });
 }
 
-// Python lists its script's folder at every start.
+// Python lists the folders of its module path unasked, and the survey keeps only hashes of their names.
 void Pinner::pin_listings_beside_python() {
   const Mounts mounts;
-  const std::set<Path> passages = visibility_.naming_passages();
-  for (const Path program : programs_) {
-    const Path folder = program.parent_path();
-    if (program.extension() != ".py" || !passages.contains(folder) || mounts.holds_silent(folder)) continue;
+  for (const Path& folder : visibility_.naming_passages()) {
+    if (mounts.holds_silent(folder)) continue;
     as_precaution([&] {
+      if (originals_.names(folder).names.size() > kSurveyedEntriesMax) return;
       if (mode_for_copy(entry(folder)) == mode_for_copy(entry(std::string(kWorkingFolder)))) content(folder);
     });
   }

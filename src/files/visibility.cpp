@@ -157,12 +157,13 @@ bool Visibility::is_own(const Path& path, const struct stat& status) const {
          std::ranges::count(hidden_files_, std::pair(status.st_dev, status.st_ino)) != 0;
 }
 
+bool Visibility::is_workers(const Path& folder) const {
+  return S_ISREG(originals_.entry(folder / "id").status.st_mode) &&
+         originals_.nature(folder / "id") == Nature::kRecord;
+}
+
 // Of any worker, or of the Slurm script for sweeps. The user's other files may lie beside it.
 bool Visibility::is_state(const Path& path, const struct stat& status) const {
-  const auto is_workers = [&](const Path& folder) {
-    return S_ISREG(originals_.entry(folder / "id").status.st_mode) &&
-           originals_.nature(folder / "id") == Nature::kRecord;
-  };
   if (leads_to_any(path, shown_) || (is_software(path) && !is_within_any(path, shown_))) return false;
   if ((path.filename() == "id" || matches_any(path.filename(), kStateNames)) &&
       is_workers(path.parent_path()))
@@ -189,7 +190,10 @@ bool Visibility::is_secret(const Path& path, const struct stat& status) const {
            (held("summary.json") && (held("experiment.yaml") || held("epochs.csv")));
   }
   if (path.filename() == "token") return true;
-  if (!S_ISREG(status.st_mode) || !is_asked_for(path)) return false;
+  return S_ISREG(status.st_mode) && is_asked_for(path) && is_secret_file(path);
+}
+
+bool Visibility::is_secret_file(const Path& path) const {
   if (!named_.contains(path) && is_data(path) && has_secret_settings_name(path)) return true;
   const Nature nature = originals_.nature(path);
   return nature == Nature::kPrivateKey || (nature == Nature::kReport && !named_.contains(path)) ||
@@ -264,8 +268,11 @@ bool Visibility::could_name(const Path& path) const {
 }
 
 bool Visibility::is_neighbour(const Path& path, const struct stat& status, Sight sight) const {
-  return (sight == Sight::kWithheld || sight == Sight::kReachable) && could_name(path) &&
-         is_users(path, status.st_mode) && !is_secret(path, status);
+  if ((sight != Sight::kWithheld && sight != Sight::kReachable) || !could_name(path) ||
+      !is_users(path, status.st_mode) || is_secret(path, status))
+    return false;
+  if (S_ISDIR(status.st_mode)) return leads_to_any(path, anchors_) || !is_workers(path);
+  return sight == Sight::kReachable || !S_ISREG(status.st_mode) || !is_secret_file(path);
 }
 
 // The group's rights are left out where a copy would get another group.

@@ -126,11 +126,13 @@ class Visibility {
   bool is_named_outright(const Path& path) const;
   void add_named(const Path& path, const Found& file);
   bool is_own(const Path& path, const struct stat& status) const;
+  bool is_workers(const Path& folder) const;
   bool is_state(const Path& path, const struct stat& status) const;
   bool is_passing(const Path& path) const;
   bool lies_in_pack() const;
   bool is_covered(const Path& path, bool counts_arguments) const;
   bool is_secret(const Path& path, const struct stat& status) const;
+  bool is_secret_file(const Path& path) const;
   bool holds(const Path& folder, const char* name) const { return originals_.entry(folder / name).exists(); }
   bool held_at_launch(const Path& folder, const char* name) const;
   std::optional<Sight> sight_by_place(const Path& path) const;

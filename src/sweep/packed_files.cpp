@@ -68,19 +68,6 @@ bool has_own_headers(const StoredInputs& run, const Path& file) {
          !decode<std::vector<std::string>>(headers->second).empty();
 }
 
-// Python lists its working folder and its modules' unasked, and then opens all that it uses.
-std::set<Path> searched_by_python(const Pins& pins) {
-  std::set<Path> folders;
-  for (const Pin& pin : pins) {
-    if (!is_file(pin) || !pin.path.ends_with(".py")) continue;
-    const Path folder = Path(pin.path).parent_path();
-    folders.insert({kWorkingFolder, folder});
-    if (pin.path.ends_with("/__init__.py") && !is_within(folder, kWorkingFolder))
-      folders.insert(folder.parent_path());
-  }
-  return folders;
-}
-
 }  // namespace
 
 void PackedFiles::add(const StoredInputs& run, const Document& settings) {
@@ -98,10 +85,9 @@ void PackedFiles::add(const StoredInputs& run, const Document& settings) {
   for (size_t known = SIZE_MAX; std::exchange(known, outside_.size()) != outside_.size();) {
     for (const Pin& pin : pins) add_link(run, pin);
   }
-  const std::set<Path> searched = searched_by_python(pins);
   for (const Pin& pin : pins) {
     add_pin(run, pin);
-    if (pin.kind == EntryKind::kFolder && pin.blob && !searched.contains(pin.path)) add_listed(run, pin);
+    if (pin.kind == EntryKind::kFolder && pin.blob) add_listed(run, pin);
   }
   refuse_fixed_paths(run, std::move(told));
   for (const Path& folder : recorded(run, contract::kUsedOnWayDown)) {

@@ -90,6 +90,15 @@ def test_the_neighbours_in_a_listing_are_those_of_the_launch(lab, removed, statu
     assert listed == (set() if status else {"notes"})
 
 
+def test_python_lists_the_folder_of_a_shown_package_though_a_neighbour_has_gone(lab):
+    put(lab.path, {"notes": ""})
+    lab.path.chmod(0o755)  # the names in a closed folder are not stored unasked
+    output = interrupted(lab, "sleep 1; PYTHONPATH=.. /usr/bin/python3 -Sc 'import traces; print(1)'")
+    (lab.path / "notes").unlink()
+    slowlight("resume", output.path, *ONE)
+    assert output.text(0) == "1\n"
+
+
 def test_a_folder_of_inputs_that_gains_the_files_of_a_result_stays_visible(lab):
     output = interrupted(lab, "sleep 3; cat ../traces/deep/b")
     put(lab.path / "traces/deep", {"summary.json": "", "epochs.csv": ""})

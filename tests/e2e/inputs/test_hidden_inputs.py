@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness import experiment, program
+from harness import experiment, program, slowlight
 from projects import ONE, attempt, project, put, run
 
 HIDDEN = ["series.csv", "completions.csv", "params.env", ".env", "sub/token", "../sizes.txt", "../data/rate",
@@ -159,6 +159,18 @@ def test_a_listing_beside_a_script_has_the_names_that_are_not_shown(lab, script)
     listed = beside_a_script(lab, script, "a.part", "out").text(0)
     assert "a.part" in listed and ".env" not in listed
     assert "a.part" not in beside_a_script(lab, script, "a.part", "hidden", hide=[".."]).text(0)
+
+
+def test_such_a_listing_has_no_report_secret_or_state(lab):
+    key = f"-----BEGIN PRIVATE KEY-----\n{'A' * 64}\n-----END PRIVATE KEY-----\n"
+    files = {"data/a": "", "data/b": "", "data/prod.env": "", "data/secrets.yaml": "", "data/mine": key}
+    file = project(lab.path, "ls ../data", "../data/a", files=files)
+    slowlight("sweep", file, "--vary", "seed=1", "-o", lab.path / "out", *ONE)
+    assert (lab.path / "out/seed=1/hosts/h0/stdout").read_text() == "a\nb\n"
+    slowlight("report", lab.path / "out", "-o", lab.path / "data/report.html")
+    slowlight("clean", "--state", lab.path / "data/other.state")
+    again = slowlight("sweep", file, "--vary", "seed=1,2", "-o", lab.path / "out", *ONE)
+    assert "1 are already complete" in again.stderr
 
 
 @pytest.mark.parametrize("other, script", [

@@ -231,3 +231,12 @@ def test_the_neighbours_that_a_run_listed_become_stand_ins(lab):
     assert_a_clone_runs_alike(lab, file)
     assert (lab.path / "again/seed=1/hosts/h0/stdout").read_text() == "a\nb\n"
     assert [path.read_text() for path in (lab.path / "pack").rglob("b")] == [""]
+
+
+@pytest.mark.parametrize("folder", ["exp", "tools"])
+def test_so_do_the_names_beside_a_python_script(lab, folder):
+    code = "import glob, os\nprint(len(glob.glob(os.path.dirname(__file__) + '/*.trace')))"
+    files = {f"{folder}/main.py": code, f"{folder}/a.trace": "", f"{folder}/b.trace": ""}
+    assert_a_clone_runs_alike(lab, project(lab.path / "project", "", files=files,
+                                           programs=[program(0, "/usr/bin/python3", f"../{folder}/main.py")]))
+    assert (lab.path / "again/seed=1/hosts/h0/stdout").read_text() == "2\n"
