@@ -268,7 +268,7 @@ class Ip final : private nic::Outlet {
     if (has_sent_datagram_ || stays_local(draft)) [[likely]]
       return;
     has_sent_datagram_ = true;
-    context_.port.has_sent_datagram = now() < context_.port.terminate;
+    context_.port.has_sent_datagram |= now() < context_.port.terminate;
   }
 
   void discard(const Draft& draft);

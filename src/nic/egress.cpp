@@ -240,7 +240,7 @@ void Egress::release_held(VirtualTime now) {
     packet.sender->on_departure(packet.buffer);
   free_at_ = context_.now() + serialization(packet.bytes);
   if (!leads_to_cable_) [[unlikely]]
-    return nic_.divert(packet.copy(), number_ - Sender::kInside, free_at_);
+    return nic_.divert(packet.copy(), number_, free_at_);
   nic_.depart(packet, number_, free_at_);
   sent_.add(packet.bytes);
 }

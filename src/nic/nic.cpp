@@ -77,9 +77,11 @@ void Nic::set_relay(Relay& relay) {
   relayed_ = context_.arena.create<std::array<Relayed, kHostNicsMax>>()->data();
 }
 
-[[gnu::noinline]] void Nic::divert(const Outbound& packet, uint32_t index, VirtualTime last_bit) {
-  if (is_mute_) return pool_.discard(packet.buffer);
-  if (!relay_) return inside_->carry(packet, last_bit);
+// A packet for the inside is not in the pool, so even a mute NIC leaves it to the stack to free.
+[[gnu::noinline]] void Nic::divert(const Outbound& packet, uint32_t number, VirtualTime last_bit) {
+  if (number < Sender::kInside) return pool_.discard(packet.buffer);  // it is mute
+  const uint32_t index = number - Sender::kInside;
+  if (!relay_ || is_mute_) return inside_->carry(packet, last_bit);
   relayed_[index].inside.push_back(context_.arena, {nullptr, packet.buffer, packet.bytes, packet.priority});
   relay_->note_sent_inside(index, packet.bytes);
 }

@@ -152,7 +152,7 @@ class Nic {
   };
 
   Egress& further_egress(uint32_t number);
-  void divert(const Outbound& packet, uint32_t index, VirtualTime last_bit);
+  void divert(const Outbound& packet, uint32_t number, VirtualTime last_bit);
   void follow_rates();
   bool prepare_listing(TransmitPool::Buffer buffer, uint32_t bytes);
 

@@ -102,6 +102,7 @@ void HostFaults::wipe() {
   host.is_dying = false;
   host.stack->wipe();
   host.devices[0].receiver = host.stack;
+  if (host.programs_alive == 0) host.stack->note_programs_ended();
 }
 
 void HostFaults::restart() {

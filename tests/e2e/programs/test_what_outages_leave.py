@@ -313,3 +313,45 @@ def test_a_programs_timers_and_timeouts_keep_their_order_in_a_pause(lab):
         }""")
     output = lab.run(pair(program(0, "./node"), faults=fault(0, "pause", at="1ms", until="5ms")))
     assert output.text(0) == "2 5 -1"
+
+
+def test_a_host_without_programs_keeps_no_run_going_after_a_crash(lab):
+    send = """
+        import socket
+        port = socket.socket(type=socket.SOCK_DGRAM)
+        for _ in range(20):
+            port.sendto(bytes(12000), ("h0", 9))"""
+    faults = [{"link": "tor0>h0", "loss": "20%"}, fault(0, "crash", at="2ms", until="4ms")]
+    output = lab.run(pair(python(1, send, start="5ms"), faults=faults, stop="10s"))
+    assert output.summary["packets"]["sent"] >= 60 and output.summary["virtual_ns"] < 1000 * MS
+
+
+def test_a_farewell_after_a_crash_leaves_the_first_lifes_repeats_unknown(lab):
+    send = """
+        import os, signal, socket
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        if os.path.exists("lived"):
+            signal.sigwait([signal.SIGTERM])
+        open("lived", "w")
+        socket.socket(type=socket.SOCK_DGRAM).sendto(b"x", ("h0", 9))
+        print("sent")"""
+    output = lab.run(pair(python(1, send), faults=fault(1, "crash", at="100ms", until="101ms"), stop="300ms"))
+    assert output.text(1) == "sent\n" * 2 and output.summary["counters"]["retransmissions"] is None
+
+
+@pytest.mark.parametrize("host", [{}, {"rdma": {}}], ids=["plain", "rdma"])
+def test_a_crash_discards_what_waits_between_a_hosts_own_nics(lab, host):
+    send = """
+        import socket, time
+        port, sink = socket.socket(type=socket.SOCK_DGRAM), socket.socket(type=socket.SOCK_DGRAM)
+        port.bind(("h0", 0))
+        sink.bind(("240.8.0.1", 9))
+        time.sleep(0.1 - time.monotonic() % 0.1)
+        for _ in range(20):
+            port.sendto(bytes(4000), sink.getsockname())
+        print(sum(len(sink.recv(4000)) for _ in range(20)), flush=True)
+        port.sendto(b"x", ("h1", 9))"""
+    output = lab.run(pair(python(0, send), host={"nics": 2, "internal_rate": "100Mbps", **host},
+                          faults=fault(0, "crash", at="102ms", until="110ms")))
+    assert output.text(0) == "80000\n" and output.summary["packets"]["sent"] >= 1
+    slowlight("verify", output.path)
