@@ -42,7 +42,8 @@ DatagramEndpoint::~DatagramEndpoint() {
 [[gnu::cold, gnu::noinline]] void DatagramEndpoint::count_late(const Datagram& datagram) {
   if (!is_players || datagram.loopback || (kind != Kind::kUdp && kind != Kind::kRaw)) return;
   const uint32_t headers = datagram.ip().header_bytes() + (kind == Kind::kUdp ? sizeof(UdpHeader) : 0);
-  ip_.nic().goodput().count_late(datagram.time, datagram.bytes - std::min<uint32_t>(headers, datagram.bytes));
+  ip_.nic().goodput().count_late(arrival_of(datagram),
+                                 datagram.bytes - std::min<uint32_t>(headers, datagram.bytes));
 }
 
 int DatagramEndpoint::bind(Address address, bool port_later) {

@@ -170,9 +170,16 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
   const Ring<Datagram>& queue() const { return queue_; }
   uint32_t queued_bytes() const { return queued_bytes_; }
 
+  // When its last bit came, if it was on a link. What has been delayed is never borrowed.
+  VirtualTime arrival_of(const Datagram& datagram) const {
+    if (datagram.borrowed) [[likely]]
+      return datagram.time;
+    return datagram.time - ip_.config().net.rx_delay - datagram.drawn_delay();
+  }
+
   void pop() {
     const Datagram& datagram = queue_.front();
-    if (ip_.nic().goodput().is_read_late(datagram.time, ip_.now())) [[unlikely]]
+    if (ip_.nic().goodput().is_read_late(arrival_of(datagram), ip_.now())) [[unlikely]]
       count_late(datagram);
     queued_bytes_ -= datagram.bytes + kOverheadBytes;
     if (datagram.borrowed) [[likely]] {

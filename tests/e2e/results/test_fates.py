@@ -140,8 +140,10 @@ def test_a_pause_over_an_end_of_the_period_leaves_right_loads_or_none(lab, guest
 
 
 @pytest.mark.parametrize("changes, is_late", [
-    ({"host": {"cpu": "counted"}}, True), ({"host": {"cpu": "counted"}, "stop": "500us"}, True), ({}, False)],
-    ids=["reads afterwards", "never reads", "keeps up"])
+    ({"host": {"cpu": "counted"}}, True), ({"host": {"cpu": "counted"}, "stop": "500us"}, True), ({}, False),
+    ({"host": {"rx_delay": "50us"}, "stop": "560us"}, True),
+    ({"host": {"rx_delay": "1us..100us"}, "stop": "610us"}, True)],
+    ids=["reads afterwards", "never reads", "keeps up", "gets them late", "gets them at drawn times"])
 def test_a_player_that_reads_late_gives_no_loads(lab, changes, is_late):
     output = lab.run(experiment(
         program("all", GUESTS / "transport", "{index}", "{flows}"), topology=fat_tree(1, 1, 4),

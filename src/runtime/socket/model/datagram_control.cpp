@@ -146,10 +146,8 @@ void DatagramSocket::put_plain_time(VirtualTime time, ControlWriter& control) co
   if (switches_ & kTimestamping) {
     const bool from_nic =
         timestamping_ & SOF_TIMESTAMPING_RX_HARDWARE && !datagram.loopback && !datagram.outgoing;
-    put_times(
-        timestamping_ & SOF_TIMESTAMPING_RX_SOFTWARE ? datagram.time : kNever,
-        from_nic ? datagram.time - endpoint_.ip().config().net.rx_delay - datagram.drawn_delay() : kNever,
-        control);
+    put_times(timestamping_ & SOF_TIMESTAMPING_RX_SOFTWARE ? datagram.time : kNever,
+              from_nic ? endpoint_.arrival_of(datagram) : kNever, control);
   }
   if (switches_ & kDropCount && datagram.drops_before != 0)
     control.put(SOL_SOCKET, SO_RXQ_OVFL, datagram.drops_before);
