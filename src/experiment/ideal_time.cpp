@@ -155,12 +155,11 @@ const std::vector<PathSurvey>& EmptyNetwork::surveys(NicId source, NicId destina
 }
 
 Duration EmptyNetwork::one_way(NicId source, NicId destination, uint64_t bytes) {
-  constexpr uint32_t kRdmaHeadersBytes = 104;  // that the default MTU leaves beside a payload of 4,096
   const uint32_t mtu = topology_.mtu();
   const Duration filled = one_way(source, destination, bytes, mtu);
   if (!experiment_.host.rdma || rules_.always_fills_mtu) return filled;
   const uint32_t payload = contract::rdma::path_mtu_for(mtu);
-  if (payload == 0 || bytes <= payload || mtu <= payload + kRdmaHeadersBytes) return filled;
+  if (payload == 0 || bytes <= payload) return filled;
   return std::min(filled, one_way(source, destination, bytes, payload + kUdpHeaderBytes));
 }
 

@@ -45,6 +45,14 @@ def test_rdma_beats_no_ideal_where_verbs_cannot_fill_the_mtu(lab, mtu):
     assert all(1 <= int(flow["fct_ns"]) / int(flow["ideal_ns"]) < 1.1 for flow in rdma)
 
 
+def test_rdma_beats_no_ideal_by_its_short_headers_at_the_default_mtu(lab):
+    settings = listing(lab, [(0, 7, 5229, 1000)], "rdma", topology=fat_tree(2, 2, 2, rate="1Gbps"),
+                       host={"rdma": {}})
+    settings["traffic"]["completion"] = "receiver"
+    [flow] = lab.run(settings).table("flows.csv")
+    assert 1 <= int(flow["fct_ns"]) / int(flow["ideal_ns"]) < 1.01
+
+
 def test_an_endless_rdma_flow_outlasts_any_number_of_others(lab):
     """The players' own list has the ids at which the numbers of queue pairs go round."""
     ids = [0, 2**23 - 3, 2**24 - 6]
