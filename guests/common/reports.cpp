@@ -17,7 +17,8 @@ namespace {
 // A signal's handler can reach nothing else.
 struct {
   Nanos from = 0, to = 0;
-  Counter bytes;
+  Counter bytes, framing;
+  bool has_framing = false;
   std::function<uint64_t()> bytes_of_run;
   void (*report_counters)() = nullptr;
   std::atomic<bool> is_reported = false;
@@ -38,21 +39,32 @@ struct {
 int new_bytes_fd = -1;
 
 // Without the library's streams, which a handler may not use.
-void append_row(const char* file, std::string_view name, uint64_t value) {
-  std::array<char, 64> row{};
-  char* end = row.data() + name.copy(row.data(), 40);
-  if (!name.empty()) *end++ = ',';
-  end = std::to_chars(end, &row.back(), value).ptr;
-  *end++ = '\n';
+void append_row(const char* file, std::string_view name, uint64_t value, const Counter* framing = nullptr) {
+  std::array<char, 96> row{};
+  char* end = row.data();
+  const auto put = [&](std::string_view label, uint64_t number) {
+    end += label.copy(end, 40);
+    if (!label.empty()) *end++ = ',';
+    end = std::to_chars(end, &row.back(), number).ptr;
+    *end++ = '\n';
+  };
+  put(name, value);
+  if (framing != nullptr) put("framing", framing->value());
   const int fd = open(file, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666);
   if (write(fd, row.data(), end - row.data()) != end - row.data()) die("cannot write %s", file);
   close(fd);
 }
 
+// Without a branch, by which the measured period would move a counted CPU's flows.
+uint64_t in_period(uint64_t bytes, Nanos now) {
+  return bytes & static_cast<uint64_t>((~(now - carried.from) & (now - carried.to)) >> 63);
+}
+
 void report() {
   if (carried.is_reported.exchange(true)) return;
   carried.bytes_of_run ? append_row("carried.csv", "run", carried.bytes_of_run())
-                       : append_row("carried.csv", "", carried.bytes.value());
+                       : append_row("carried.csv", "", carried.bytes.value(),
+                                    carried.has_framing ? &carried.framing : nullptr);
   if (carried.report_counters != nullptr) carried.report_counters();
 }
 
@@ -81,6 +93,11 @@ void report_at_the_end(const Settings& settings, void (*report_counters)()) {
   atexit(report_undisturbed);
 }
 
+void report_streams_at_the_end(const Settings& settings) {
+  carried.has_framing = true;
+  report_at_the_end(settings);
+}
+
 void report_whole_run_at_the_end(const Settings& settings, std::function<uint64_t()> bytes_of_run) {
   carried.bytes_of_run = std::move(bytes_of_run);
   report_at_the_end(settings);
@@ -90,10 +107,8 @@ void report_counter(std::string_view name, uint64_t value) {
   append_row("program_counters.csv", name, value);
 }
 
-// Without a branch, by which the measured period would move a counted CPU's flows.
-void count_carried(uint64_t bytes, Nanos now) {
-  carried.bytes.add(bytes & static_cast<uint64_t>((~(now - carried.from) & (now - carried.to)) >> 63));
-}
+void count_carried(uint64_t bytes, Nanos now) { carried.bytes.add(in_period(bytes, now)); }
+void count_framing(uint64_t bytes, Nanos now) { carried.framing.add(in_period(bytes, now)); }
 
 void count_new(const Origin& origin, uint64_t bytes, Nanos now) {
   ring.rows[ring.count.value() % ring.rows.size()] = {now, origin, bytes};

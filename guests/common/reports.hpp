@@ -33,6 +33,11 @@ void report_whole_run_at_the_end(const Settings& settings, std::function<uint64_
 // Count each byte once.
 void count_carried(uint64_t bytes, Nanos now);
 
+// In place of report_at_the_end(), for a player over the stack's own streams. It also counts all else that it
+// reads from other hosts.
+void report_streams_at_the_end(const Settings& settings);
+void count_framing(uint64_t bytes, Nanos now);
+
 // As its packets say. The ports are 0 unless they are UDP's.
 struct Origin {
   uint32_t host = 0;

@@ -358,7 +358,7 @@ int main(int argc, char** argv) {
       {{"--per-flow", "1: each flow opens a connection of its own, and the handshake is timed", &per_flow},
        {"--ahead", "microseconds before a flow that its connection is opened (1000, or four round trips)",
         &ahead_us, 1, UINT32_MAX}});
-  guest::report_at_the_end(settings);
+  guest::report_streams_at_the_end(settings);
   rlimit descriptors{};
   if (getrlimit(RLIMIT_NOFILE, &descriptors) == 0) {
     descriptors.rlim_cur = descriptors.rlim_max;

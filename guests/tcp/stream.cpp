@@ -49,7 +49,10 @@ void StreamIo::write(Stream& stream) {
   }
 }
 
-void StreamIo::count_read(Nanos now) { count_carried(std::exchange(uncounted_, 0), now); }
+void StreamIo::count_read(Nanos now) {
+  count_carried(std::exchange(uncounted_, 0), now);
+  count_framing(std::exchange(uncounted_framing_, 0), now);
+}
 
 bool StreamIo::read_flows(Stream& stream, bool hung_up) {
   for (;;) {
@@ -68,6 +71,7 @@ size_t StreamIo::take(Stream& stream, const char* bytes, size_t size) {
     if ((stream.moved += size) < kIdBytes) return size;
     stream.flow = player_.find_incoming(stream.id);
     if (stream.flow == nullptr) die("flow %u is not in the list; give every host the same flows", stream.id);
+    if (!stream.flow->is_inside()) uncounted_framing_ += kIdBytes;
     return size;
   }
   const uint64_t offset = stream.moved - kIdBytes;
@@ -97,6 +101,7 @@ bool StreamIo::read_answer(Stream& stream) {
   const ssize_t size = recv(stream.fd, incoming_.data(), 1, 0);
   if (size <= 0) return size < 0 && errno == EAGAIN;
   if (stream.flow == nullptr) die("host %u answered a flow that was not sent", stream.peer);
+  if (!stream.flow->is_inside()) ++uncounted_framing_;
   player_.finish(*stream.flow, clock_now());
   stream.flow = nullptr;
   stream.moved = 0;

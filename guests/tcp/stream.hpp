@@ -36,7 +36,7 @@ class StreamIo {
   bool read_flows(Stream& stream, bool hung_up);
   bool read_answer(Stream& stream);
 
-  // Counts the flows' bytes that were read since the last call.
+  // Counts the flows' bytes that were read since the last call, and their ids and answers.
   void count_read(Nanos now);
 
  private:
@@ -48,7 +48,7 @@ class StreamIo {
 
   const bool fresh_;
   FlowPlayer& player_;
-  uint64_t uncounted_ = 0;
+  uint64_t uncounted_ = 0, uncounted_framing_ = 0;
   std::vector<char> outgoing_;  // one piece that is sent over and over, or room for a write's fresh ones
   // Linux does not open its window for a reader that leaves most of an interrupt's bytes unread. Pages that
   // no read reaches are never touched.

@@ -1,5 +1,6 @@
 #include "results/loads.hpp"
 
+#include <cctype>
 #include <sstream>
 
 #include "base/error.hpp"
@@ -25,19 +26,27 @@ uint64_t share_of(uint64_t bytes, uint64_t part, uint64_t whole) {
 
 struct Report {
   uint64_t in_period = 0;
-  uint64_t in_run = 0;  // by other players, which cannot tell when their bytes came
+  uint64_t in_run = 0;              // by other players, which cannot tell when their bytes came
+  std::optional<uint64_t> framing;  // all else that a player of streams read in the period
 };
 
-// Nothing unless all the rows are whole numbers, alone or after "run,", whose sum is at most `bytes_max`.
+// Nothing unless all the rows are whole numbers, alone or after a label, whose sum is at most `bytes_max`.
 std::optional<Report> sum_of_rows(const Bytes& text, uint64_t bytes_max) {
   std::istringstream stream(text);
   Report sums;
   while (!(stream >> std::ws).eof()) {
     std::string label;
-    if (stream.peek() == 'r' && std::getline(stream, label, ',') && label != "run") return std::nullopt;
+    if (std::isalpha(stream.peek()) && std::getline(stream, label, ',') && label != "run" &&
+        label != "framing")
+      return std::nullopt;
     uint64_t bytes = 0;
-    if (!(stream >> bytes) || bytes > bytes_max - sums.in_period - sums.in_run) return std::nullopt;
-    (label.empty() ? sums.in_period : sums.in_run) += bytes;
+    if (!(stream >> bytes) || bytes > bytes_max) return std::nullopt;
+    bytes_max -= bytes;
+    if (label == "framing") {
+      sums.framing = sums.framing.value_or(0) + bytes;
+    } else {
+      (label.empty() ? sums.in_period : sums.in_run) += bytes;
+    }
   }
   return sums;
 }
@@ -54,6 +63,15 @@ std::vector<std::vector<uint32_t>> players_of(const Experiment& experiment) {
     }
   }
   return players;
+}
+
+// By host: how many it has.
+std::vector<size_t> programs_of(const Experiment& experiment) {
+  std::vector<size_t> programs(experiment.topology.hosts());
+  for (const ProgramSettings& program : experiment.programs) {
+    for (const HostId host : program.hosts) ++programs[host];
+  }
+  return programs;
 }
 
 // Nothing unless some players have used datagrams, and each of those has reported the period.
@@ -190,14 +208,17 @@ bool Loads::is_straddled(HostId host) const {
 
 std::optional<std::string> Loads::read_reports() {
   const auto players = players_of(context().experiment);
+  const auto programs = programs_of(context().experiment);
   std::vector<uint8_t> is_bad(hosts_.size());
   for_each_host_file(context(), kCarriedFile, [&](HostId id, const Path& folder, const Bytes& text) {
     if (text.empty()) return;
     Host& host = hosts_[id];
-    const auto rows = sum_of_rows(text, host.run_goodput);
+    auto rows = sum_of_rows(text, host.run_goodput);
     is_bad[id] = rows ? 0 : 1;
     host.is_straddled = is_straddled(id);
     if (!rows || host.is_straddled) return;
+    if (rows->framing && programs[id] == 1 && host.run_opaque == 0)
+      rows->in_period = excess(host.goodput, *rows->framing);
     if (rows->in_run == 0)
       host.late = std::min(std::max(host.late_in, host.late_out), host.carried_max() - host.carried_min());
     host.reported_by_some = rows->in_period;
@@ -242,10 +263,7 @@ Load Loads::carried(VirtualTime run_end) const {
 void Loads::write_table() const {
   if (!has_goodput_) return;
   const auto players = players_of(context().experiment);
-  std::vector<size_t> programs(hosts_.size());
-  for (const ProgramSettings& program : context().experiment.programs) {
-    for (const HostId host : program.hosts) ++programs[host];
-  }
+  const auto programs = programs_of(context().experiment);
   TableFile table(
       context().files, kLoadTableName,
       "host,offered_bytes,goodput_bytes,carried_bytes,run_received_bytes,run_opaque_bytes,received_bytes,"

@@ -42,6 +42,7 @@ namespace {
 
 struct Report {
   int64_t in_period = 0, in_run = 0;
+  std::optional<int64_t> framing;
 
   bool is_exact(const LoadRow& row) const { return in_run == 0 || row.goodput == row.run_goodput; }
 
@@ -57,16 +58,22 @@ std::optional<Report> reported_in(const Record& record, const std::string& name,
   const Path file = record.folder / name;
   if (!record.results.has(name) || !is_regular_file(symlink_status(file)) || is_empty(file)) return {};
   std::ifstream rows(file);
-  __uint128_t in_period = 0, in_run = 0;
+  __uint128_t in_period = 0, in_run = 0, framing = 0;
+  bool has_framing = false;
   while (!(rows >> std::ws).eof()) {
     const bool is_of_run = rows.peek() == 'r';
-    if (std::string label; is_of_run && std::getline(rows, label, ',') && label != "run") return {};
+    const bool is_framing = rows.peek() == 'f';
+    if (std::string label;
+        (is_of_run || is_framing) && std::getline(rows, label, ',') && label != "run" && label != "framing")
+      return {};
+    has_framing |= is_framing;
     uint64_t bytes = 0;
     if (!(rows >> bytes)) return {};
-    (is_of_run ? in_run : in_period) += bytes;
+    (is_framing ? framing : is_of_run ? in_run : in_period) += bytes;
   }
-  if (in_period + in_run > received) return {};
-  return Report{static_cast<int64_t>(in_period), static_cast<int64_t>(in_run)};
+  if (in_period + in_run + framing > received) return {};
+  return Report{static_cast<int64_t>(in_period), static_cast<int64_t>(in_run),
+                has_framing ? std::optional(static_cast<int64_t>(framing)) : std::nullopt};
 }
 
 bool plays_flows(const YAML::Node& program) {
@@ -304,6 +311,8 @@ void Loads::check_carried(const Settings& settings) const {
     std::optional<Report> report =
         reported_in(record_, fmt::format("hosts/h{}/carried.csv", id), row.run_goodput);
     if (row.is_straddled) report.reset();
+    if (report && report->framing && players[id].size() == 1 && row.run_opaque == 0)
+      report->in_period = std::max<int64_t>(row.goodput - *report->framing, 0);
     const int64_t least = std::min(std::max({host.inside_to, report.value_or(Report{}).in_period,
                                              row.goodput + host.finished_to - row.run_goodput}),
                                    most);

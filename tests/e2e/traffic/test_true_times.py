@@ -2,7 +2,7 @@
 import pytest
 
 from baselines.test_own_paths import listing
-from harness import experiment, fat_tree, program
+from harness import experiment, fat_tree, program, slowlight
 
 
 def test_a_host_with_a_clock_of_its_own_reports_no_flow(lab):
@@ -19,6 +19,18 @@ def test_the_carried_load_of_tcp_has_no_headers(lab):
     settings = listing(lab, flows, "tcp", topology=fat_tree(1, 1, 2))
     settings["traffic"]["measure"] = {"from": "2ms", "to": "4ms"}
     assert lab.run(settings).table("loads.csv")[1]["carried_bytes"] == str(200 * 60)
+
+
+@pytest.mark.parametrize("host", [{"cpu": "counted"}, {"byte_cost": "500ps"},
+                                  {"stack": "linux", "rx_delay": "50us"}], ids=["counted", "slow", "linux"])
+def test_the_carried_load_of_tcp_goes_by_when_bytes_come(lab, host):
+    output = lab.run(experiment(
+        program("all", "tcp", "{index}", "{flows}"), topology=fat_tree(1, 1, 4, rate="40Gbps"), seed=4,
+        traffic={"sizes": "2MB", "load": 0.9, "duration": "1ms"}, host=host, stop="1500us"))
+    assert output.summary["flows"]["carried_load"] > 0.05
+    for row in output.table("loads.csv"):
+        assert 0 <= int(row["received_bytes"]) - int(row["carried_bytes"]) < 100
+    slowlight("verify", output.path)
 
 
 def test_rdma_repeats_a_lost_packet_on_the_longest_paths(lab):
