@@ -32,7 +32,8 @@ def one_way_us(wire_bytes):
 @pytest.mark.parametrize("test", ["ib_write_bw", "ib_read_bw --use_hugepages", "ib_send_bw -R",
                                   "ib_write_bw -c UC -n 20000"])
 def test_bandwidth_is_the_links(lab, test):
-    average = figures(lab.run(perftest(f"{test} --report_gbits")))[3]
+    host = {"rdma": {}, "huge_pages": 16 if "hugepages" in test else 0}
+    average = figures(lab.run(perftest(f"{test} --report_gbits", host=host)))[3]
     assert average == pytest.approx(100 * 4096 / (4096 + AROUND_PAYLOAD), rel=0.01)
 
 
