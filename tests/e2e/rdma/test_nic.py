@@ -81,11 +81,12 @@ def test_messages_under_way_outlive_a_kill_and_a_move(lab):
 
 
 def test_a_sockets_packets_cross_the_bus_at_both_ends(lab):
-    (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n0,31,50000,20000\n")
-    plain, delayed = (lab.run(flow_experiment(traffic={"file": "flows.csv"}, host=host)).table("flows.csv")[0]
+    (lab.inputs / "flows.csv").write_text("src,dst,bytes,start_ns\n0,31,50000,20000\n0,31,4096,200000\n")
+    plain, delayed = (lab.run(flow_experiment(traffic={"file": "flows.csv"}, host=host)).table("flows.csv")
                       for host in ({}, {"rdma": {"pcie_delay": "700ns"}}))
-    for time in "fct_ns", "ideal_ns":
-        assert float(delayed[time]) - float(plain[time]) == 1400
+    more = [float(after[time]) - float(before[time])
+            for before, after in zip(plain, delayed) for time in ("fct_ns", "ideal_ns")]
+    assert more == [1400, 1375, 1400, 1400], "the first's ideal is that of verbs' shorter packets"
 
 
 def test_the_round_trips_that_programs_are_told_cross_the_bus_four_times(lab):
