@@ -185,14 +185,14 @@ void ReportedRun::take_keys(const std::set<std::string>& varied) {
 
 ReportedRun read_run(const Path& folder, std::optional<int64_t> flow) try {
   ReportedRun run{folder, nlohmann::json::parse(read_file(folder / "summary.json"), nullptr, false)};
+  std::optional<Experiment> experiment = recorded_experiment(folder);
   std::optional<Snapshot> snapshot;
   if (run.summary.contains("packets") && run.summary["status"] == "running") {
-    snapshot.emplace(folder);
+    snapshot.emplace(folder, experiment);
   } else {
     verify::read_summary(folder);  // refuses a damaged one
   }
   const Path& tables = snapshot ? snapshot->folder() : folder;
-  std::optional<Experiment> experiment = recorded_experiment(folder);
   const RunNetwork network = experiment ? network_of(*experiment) : RunNetwork();
   auto figures =
       std::async(std::launch::async, [&] { return run_figures(tables, run.summary, network, flow); });

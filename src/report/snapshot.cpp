@@ -5,7 +5,11 @@
 #include <cstdlib>
 
 #include "base/error.hpp"
+#include "experiment/host_clocks.hpp"
 #include "report/series_figures.hpp"
+#include "results/fabric_tables.hpp"
+#include "results/jobs.hpp"
+#include "topology/topology.hpp"
 
 namespace slowlight {
 namespace {
@@ -26,6 +30,18 @@ void copy_whole(const Path& from, const Path& to) {
       to, ByteView(bytes).substr(0, to.extension() == ".zst" ? whole_frames(bytes) : bytes.rfind('\n') + 1));
 }
 
+// Those that a report reads, and that such a run has before its end. Any other is of an earlier end or run.
+std::vector<const char*> tables_of(const std::optional<Experiment>& run) {
+  std::vector names{"experiment.yaml", "epochs.csv", "flows.csv", "drops.csv.zst"};
+  if (!run || !run->measure.ports.empty() || run->measure.busiest != 0) names.push_back("ports.csv");
+  if (!run || !run->measure.goodput_hosts.empty())
+    names.insert(names.end(), {kGoodputTableName, kGoodputDraftName});
+  if (!run || !run->measure.tcp_hosts.empty()) names.push_back("tcp.csv");
+  if (!run || (run->traffic && run->traffic->has_jobs())) names.push_back(kJobFlowsName);
+  if (!run || !clocks_of(*run, Topology(run->topology).hosts()).empty()) names.push_back("host_clocks.csv");
+  return names;
+}
+
 }  // namespace
 
 Snapshot::Snapshot() {
@@ -34,13 +50,8 @@ Snapshot::Snapshot() {
   folder_ = name;
 }
 
-Snapshot::Snapshot(const Path& run) : Snapshot() {
-  for (const auto& entry : fs::directory_iterator(run)) {
-    const Path name = entry.path().filename();
-    if (name == "files.csv") continue;  // It is of an earlier end.
-    if (name.extension() == ".csv" || name == "drops.csv.zst" || name == "experiment.yaml")
-      copy_whole(entry, folder_ / name);
-  }
+Snapshot::Snapshot(const Path& run, const std::optional<Experiment>& experiment) : Snapshot() {
+  for (const char* name : tables_of(experiment)) copy_whole(run / name, folder_ / name);
   if (!is_directory(run / "hosts")) return;
   for (const auto& host : fs::directory_iterator(run / "hosts")) {
     for (const char* file : kSeriesFiles)

@@ -1,14 +1,17 @@
 // The tables of a run that is still going, copied as far as they are whole, so that they hold still.
 #pragma once
 
+#include <optional>
+
 #include "base/file.hpp"
+#include "experiment/experiment.hpp"
 
 namespace slowlight {
 
 class Snapshot {
  public:
-  // Throws Error.
-  explicit Snapshot(const Path& run);
+  // The experiment, if it is known, tells which tables are the run's. Throws Error.
+  Snapshot(const Path& run, const std::optional<Experiment>& experiment);
   Snapshot(const Snapshot&) = delete;
   ~Snapshot();
 

@@ -39,7 +39,7 @@ def test_what_a_reused_backup_keeps_of_an_earlier_run_enters_no_result(lab):
         return sorted(path.name for path in figures.rglob("*.csv"))
     backup = lab.run(playing("tcp", 0.8, measure={"ports": "all", "tcp": "all", "goodput": "all"}))
     (backup.path / "hosts/h0/program_counters.csv").write_text("earlier,7\n")
-    (backup.path / "hosts/h0/series.csv").write_text("1000001000,earlier,7\n")
+    (backup.path / "hosts/h0/series.csv").write_text("1000000001000,earlier,7\n")
     later = lab.run(playing("tcp", 0.3))
     shutil.copytree(later.path, backup.path, dirs_exist_ok=True)
     slowlight("verify", backup.path)
@@ -48,6 +48,24 @@ def test_what_a_reused_backup_keeps_of_an_earlier_run_enters_no_result(lab):
     assert backup.summary["counters"] == later.summary["counters"]
     assert (backup.path / "set-aside-1/h0/program_counters.csv").exists()
     slowlight("verify", backup.path)
+
+
+def test_the_backup_of_a_running_run_draws_no_table_of_an_earlier_one(lab):
+    def playing(duration, **settings):
+        return experiment(program("all", "tcp", "{index}", "{flows}"), topology=fat_tree(1, 2, 2),
+                          traffic={"sizes": "20kB", "load": 0.8, "duration": duration}, **settings)
+
+    def drawn(output):
+        figures = lab.path / f"figures-{output.path.name}"
+        slowlight("report", output.path, "-o", lab.path / "report.html", "--figures", figures)
+        return {path.name for path in figures.rglob("*.csv")}
+    backup = lab.run(playing("200us", measure={"ports": "all", "tcp": "all", "goodput": "all"}))
+    later = lab.start(playing("100ms", stop="1s", dilation=10000), "--epoch", "50ms")
+    wait_until(lambda: (later.path / "summary.json").exists() and later.virtual_ns > 0)
+    later.process.kill()
+    later.process.wait()
+    shutil.copytree(later.path, backup.path, ignore=shutil.ignore_patterns(".state"), dirs_exist_ok=True)
+    assert drawn(backup) == drawn(later)
 
 
 def test_verify_tells_of_second_copies_that_are_lost(lab):
