@@ -5,4 +5,4 @@
 - **Cause:** a `resume` with a token of its own may ask such a standby to give up its folder. All that the two shared was the run's id, which state folders have in their names.
 - **Fix:** the question must name the standby by the random number of its folder. Its coordinator learns that under the token, and stores it in a closed file. Without it the `resume` goes on, and the standby stays.
 - **Test:** `test_a_standby_that_cannot_take_over_gives_way_to_such_a_resume_of_its_owners`
-- **Cost:** a run that has had a standby has one file in `committed/` that other users cannot copy. Nothing else needs it.
+- **Cost:** a run that has had a standby has one file in `committed/` that other users cannot copy, until it ends for good. Nothing else needs it.

@@ -278,8 +278,9 @@ RunStatus ask_status(const Path& output) {
   const bool has_coordinator = holder.has_value();
   const bool has_standby =
       holder == LocalDisk::Holder::kStandby;  // so roster and summary are an earlier holder's
-  // First, since `resume` says the same in the roster before it stores the record.
+  // In this order, since `resume` makes the mark before the record, and removes it after the last epoch came.
   const bool is_lost = !has_standby && !folder.status_of(kStartingFile) && !ledger.status_of(kRunFile);
+  const bool is_marked = !has_standby && ledger.status_of(kMayLackCommitsFile);
   RunStatus status;
   const auto roster = has_standby ? std::nullopt : survey(folder, status.partitions);
   if (!roster && holder == LocalDisk::Holder::kOwner) refuse_other_release(folder);
@@ -289,10 +290,11 @@ RunStatus ask_status(const Path& output) {
   const bool has_ended = status.state == "complete" || (was_cut_short && !has_standby);
   if (has_ended && !(has_coordinator && !has_standby && folder.read_whole(kRosterFile))) {
     status.partitions.clear();
+    status.may_lack_commits = is_marked && was_cut_short;
     return status;
   }
   status.state = roster ? roster->state : "starting";
-  status.may_lack_commits = is_lost || (roster && roster->may_lack_commits);
+  status.may_lack_commits = is_lost || is_marked;
   status.reason.clear();
   if (status.state == "frozen") status.reason = "the workers are being called to take new shares";
   if (roster && !roster->hindrance.empty()) status.reason = roster->hindrance;

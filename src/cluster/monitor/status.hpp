@@ -35,18 +35,18 @@ struct Roster {
   std::vector<MachineInfo> partitions;
   std::vector<PartitionId> idle, vacant;  // those that sit out, and of those the ones whose workers are lost
   uint32_t spares = 0;
-  std::string secret;             // opens Service::kStatus only, for this run only; unrelated to the token
-  Incarnation incarnation;        // in which the partitions were given out
-  std::string hindrance;          // that only the coordinator knows of
-  bool may_lack_commits = false;  // the ledger was lost, and a disk with more of it may yet join
+  std::string secret;       // opens Service::kStatus only, for this run only; unrelated to the token
+  Incarnation incarnation;  // in which the partitions were given out
+  std::string hindrance;    // that only the coordinator knows of
 
   void serialize(auto& archive) {
-    archive(state, lookahead, partitions, idle, vacant, spares, secret, incarnation, hindrance,
-            may_lack_commits);
+    archive(state, lookahead, partitions, idle, vacant, spares, secret, incarnation, hindrance);
   }
 };
 
 inline constexpr const char* kRosterFile = ".roster";
+// In a ledger that was lost, from before its record is stored again until no disk with more of it can join.
+inline constexpr const char* kMayLackCommitsFile = "may-lack-commits";
 
 struct RunStatus {
   struct Partition {

@@ -140,9 +140,8 @@ bool OutputFolder::await_room() {
   return room_.refusals() > refusals;
 }
 
-void OutputFolder::write_roster(Roster roster) {
+void OutputFolder::write_roster(const Roster& roster) {
   check_in_place();
-  roster.may_lack_commits = may_lack_commits;
   const Path passing = path_ / kPassingRosterFile;
   has_roster_ = true;
   const Bytes bytes = seal(encode(roster));

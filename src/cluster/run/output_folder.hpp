@@ -50,9 +50,8 @@ class OutputFolder {
   // Returns once its disk takes a megabyte more, and whether a write has had to wait meanwhile.
   bool await_room();
 
-  std::atomic<bool> may_lack_commits = false;  // for each roster that is written
   // It never waits for room, since it must tell of the lack.
-  void write_roster(Roster roster);
+  void write_roster(const Roster& roster);
   void remove_roster() const;
   void log(std::string_view name, std::string_view header, std::string_view lines) const;
 

@@ -77,9 +77,6 @@ bool ResumedFolder::lock() {
   const auto run = load_run(folder_.ledger());
   if (run) require_named(run->id);
   // `status` is to say `starting` until the folder knows again what is committed, which its summary does not.
-  LocalDisk output(path_);
-  const auto earlier = load_record<Roster>(output, kRosterFile);
-  folder_.may_lack_commits = !run || (earlier && earlier->may_lack_commits);
   if (!run) folder_.write_roster({.state = "starting"});
   return run.has_value();
 }
@@ -134,6 +131,7 @@ RunRecord ResumedFolder::recognize(std::span<ReadableDisk* const> workers) {
   RunRecord record = find_record(workers);
   if (decode_inputs(record.inputs).is_private)
     fs::permissions(path_, fs::perms::group_all | fs::perms::others_all, fs::perm_options::remove);
+  folder_.ledger().append(kMayLackCommitsFile, "");
   return record;
 }
 

@@ -21,11 +21,11 @@ void RosterWriter::update(const Coordinator& coordinator, const std::string& hin
     roster.idle.push_back(id);
     if (phase == Phase::kRunning && workers.is_vacant(id)) roster.vacant.push_back(id);
   }
-  const auto key = std::tuple(
-      coordinator.incarnation(),
-      fmt::format("{}{}{}{}{}/{}", roster.state, phase == Phase::kGathering, folder_.may_lack_commits.load(),
-                  roster.hindrance, fmt::join(roster.idle, " "), roster.vacant.size()),
-      workers.members().size());
+  const auto key =
+      std::tuple(coordinator.incarnation(),
+                 fmt::format("{}{}{}{}/{}", roster.state, phase == Phase::kGathering, roster.hindrance,
+                             fmt::join(roster.idle, " "), roster.vacant.size()),
+                 workers.members().size());
   if (std::exchange(written_, key) == key) return;
   roster.incarnation = coordinator.assignment().incarnation();
   roster.partitions = workers.assigned_machines();

@@ -195,7 +195,11 @@ void Run::tick(WallDuration elapsed) {
     surroundings_.progress.show(fmt::format("completing flows.csv: {} flows are left", flows));
   if (state_.is<course::Concluding>()) roster_.update_at_end(lack_of_room_);
   if (!state_.is<course::Running>()) return;
-  if (resumer_ && resumer_->has_heard_all()) folder_.may_lack_commits = false;
+  if (resumer_ && resumer_->has_heard_all() && !std::exchange(has_unmarked_, true)) {
+    executor_.run(
+        JobQueue::kRoster, [this] { folder_.copies().remove(kMayLackCommitsFile); },
+        [this](const JobResult& result) { has_unmarked_ = !result.error; });
+  }
   coordinator_->set_hindered(!lack_of_room_.empty());
   roster_.update(*coordinator_, lack_of_room_.empty() ? inputs_->hindrance() : lack_of_room_);
   if (!job_.quiet && surroundings_.progress.is_due()) {
@@ -236,8 +240,11 @@ void Run::tidy(const Outcome& outcome, std::optional<RunId> forgotten, std::func
   const auto remove = [this, forgotten, reason = outcome.reason] {
     folder_.check_in_place();
     results_.give_up(reason);
-    if (forgotten) folder_.copies().remove(RunFolder(*forgotten).root());
-    if (forgotten) remove_reserve(folder_.ledger());
+    if (!forgotten) return;
+    folder_.copies().remove(kMayLackCommitsFile);
+    Office::forget_standby(folder_.copies());
+    folder_.copies().remove(RunFolder(*forgotten).root());
+    remove_reserve(folder_.ledger());
   };
   executor_.run(JobQueue::kBulk, remove, [this, then = std::move(then)](const JobResult&) {
     executor_.run(

@@ -83,6 +83,7 @@ class Run final : public RunCourse {
   std::string lack_of_room_;    // in the output folder, while the run waits for some
   WallDuration without_room_{};
   bool may_await_room_ = true;
+  bool has_unmarked_ = false;  // the ledger, as one that may lack commits
   Work reserve_ = Work::kNone;
   std::optional<WallDuration> reserve_due_;  // until then, a file that cannot be read is tried again
 

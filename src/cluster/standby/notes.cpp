@@ -28,4 +28,6 @@ void Office::store(Disk& ledger) const {
   file.replace();
 }
 
+void Office::forget_standby(Disk& ledger) { ledger.remove(kStandbyFile); }
+
 }  // namespace slowlight

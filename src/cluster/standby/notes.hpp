@@ -33,6 +33,8 @@ struct Office {
 
   static Office in(ReadableDisk& ledger);
   void store(Disk& ledger) const;
+  // Once the run has ended for good, so that others can copy all of the folder.
+  static void forget_standby(Disk& ledger);
 };
 
 // What a standby needs to go on as the coordinator would have.

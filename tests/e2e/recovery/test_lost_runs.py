@@ -1,6 +1,7 @@
 """A folder that has lost its record takes a run only if no other could be meant, or if the user names it."""
 import re
 import shutil
+import signal
 
 import pytest
 import yaml
@@ -156,17 +157,20 @@ def test_a_folder_s_results_tell_its_run_from_another_of_its_path(lab):
     assert resume_for_a_while(lab, kept.rename(path), *state) == "real"
 
 
-@pytest.mark.parametrize("is_killed", [False, True])
-def test_status_gives_no_figure_while_workers_may_bring_more_of_a_lost_folder(lab, is_killed):
+@pytest.mark.parametrize("ending", [None, signal.SIGKILL, signal.SIGTERM])
+def test_status_gives_no_figure_while_workers_may_bring_more_of_a_lost_folder(lab, ending):
     site = Site(lab)
     output = site.launch([0], 3)
     site.lose_folder()
     site.go_on([0])
     site.hear("new progress")
-    if is_killed:
-        output.process.kill()
-        output.process.wait()
-        site.go_on([], workers=1)
+    if ending:
+        output.process.send_signal(ending)
+        output.process.wait(PATIENCE_S)
+        assert status(output)["committed_ns"] is None
+        if ending == signal.SIGTERM:
+            site.crash(0)
+        site.go_on([0] if ending == signal.SIGTERM else [], workers=1)
         site.hear("new progress")
     assert status(output)["committed_ns"] is None and "not known" in slowlight("status", output.path).stdout
     site.stop()

@@ -121,6 +121,18 @@ def test_a_standby_that_cannot_take_over_gives_way_to_such_a_resume_of_its_owner
     assert pair.copy.process.wait(PATIENCE_S) == 1
 
 
+def test_a_complete_run_leaves_no_file_that_others_cannot_copy(lab):
+    pair = Pair(lab)
+    pair.head = pair.start(SHORT, 1, *PATIENT, alone=True)
+    pair.copy.process = lab.spawn("standby", "--join", pair.address, "--listen", pair.other,
+                                  "-o", pair.copy.path, env=WITH_TOKEN)
+    secret = pair.head.path / "committed/standby"
+    while_alive(pair.head, secret.exists)
+    pair.add(0)
+    assert pair.head.process.wait(PATIENCE_S) == 0
+    assert not secret.exists()
+
+
 def test_a_worker_serves_no_other_run_at_the_address_of_its_old_standby(lab):
     pair = Pair(lab).begin().stop()
     stranger = lab.start(SHORT, "--listen", pair.other, "--workers", 1, env=WITH_TOKEN)
