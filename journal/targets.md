@@ -1,6 +1,6 @@
 # Targets
 
-Of the bugs of be98bc9b, its speed, and models 15 and 16. Earlier ones are in the pages on [be98bc9b](targets-of-model-14.md), [abcc1e7c](targets-of-model-10.md) and [0efd1d1c](targets-of-model-7.md).
+Of the bugs of be98bc9b, its speed, and models 15 to 17. Earlier ones are in the pages on [be98bc9b](targets-of-model-14.md), [abcc1e7c](targets-of-model-10.md) and [0efd1d1c](targets-of-model-7.md).
 Each fixed bug has a page in `bugs/`. [The README](../README.md#known-issues) lists the open ones.
 
 ## Speed
@@ -32,7 +32,19 @@ Digests follow the player's binary: that of 03d19ffa gives others than be98bc9b'
 
 ## Counts
 
-With model 16, 41 bugs are open, of which 4 answer wrongly. Of the 61 of model 15, 21 were fixed, and `nscc-collapses-in-a-wide-trimmed-incast` was closed as the protocol's own.
+With model 17, 30 bugs are open, of which 11 answer wrongly. Five lines of remainders in the README have no test.
+
+| Bugs | Fixed | Open |
+|---|---|---|
+| The 41 of model 16 | 26, and one that no longer showed | 14, five of them in part |
+| 17 finds of three independent tests of model 16, eight of them caused by earlier fixes | 16, one in part | 1, and a remainder |
+| 22 finds of four independent tests of the new fixes, **12 of them caused by those** | 18, two in part | 4, and a remainder |
+| Remainders that had no script | Most | 6, now with scripts |
+| From the [weakened promises](weakened-promises.md) and the loose ends | | 3 |
+
+So the wrong answers rose from 4 to 11, of which four were remainders before. `late-tcp-reader-beside-another-program` is a regression: be98bc9b gave no figure there.
+
+Model 16 had 41 open, of which 4 answered wrongly. Of the 61 of model 15, 21 were fixed, and `nscc-collapses-in-a-wide-trimmed-incast` was closed as the protocol's own.
 Three independent tests by models found 13 bugs in those fixes and the speed work, **nine of them regressions.** All 13 are fixed, as is a deadlock that the simulation found at its seed 275.
 A short test of those mends found two holes in them, which are open.
 
@@ -54,13 +66,33 @@ On cec4cace, 266 of the 270 scripts were run, and all gave what the README says 
 
 | Bug | What happened |
 |---|---|
-| `absent-standby-aborts-a-complete-run`, `status-shows-stale-history` | Their pages argue that no fix exists. A second model agrees on the second. The first could be made rarer, and its folder need not say `aborted`. |
-| `sprayed-transport-repeats-unlost-packets` | Four rules were measured. The only one with no needless repeats makes an incast 13 times as slow. |
-| `stamps-around-work-fail-the-run` | It is fixed for `clock_gettime`. For `gettimeofday` no rule is known that does not charge for computation. |
+| `sprayed-transport-repeats-unlost-packets` | Four rules were measured. The only one with no needless repeats makes an incast 13 times as slow. Trains of probes still repeat on 8 paths, and make repairs under heavy loss 100 times slower. |
+| `stamps-around-work-fail-the-run`, `rdtsc-rate-is-wrong-across-free-work` | [An argument](timing-ones-own-work.md#why-no-rule-covers-every-order) says that no rule exists while computation is free. |
+| `moved-project-on-the-path` | Its fix made an environment in the project compile its modules again, and a script miss its folder. It was undone. |
+| `pop-and-call-loop-meets-watchdog` | A fix passed, but cost 6 to 11% on code with many calls, in noisy runs. It was not kept. |
+| `sctp-pays-start-up-at-time-zero` | The attempt failed, since usrsctp starts a thread. |
+
+**These wrong answers have had no attempt that was built:** `module-that-stamps-its-work-gets-it-free`, `sequence-on-a-shared-core-stores-early`, `stored-listing-of-a-release-keeps-its-gap`, `long-pause-outlasts-ready-connections`,
+`running-backup-draws-earlier-series`, and the three of late readers.
 
 ## What the fixes cost
 
-Against be98bc9b on 32 quiet cores, alternating, with each build's own guests, on cec4cace: `bench/run.py reference-10ms training-25ms --seed 51015`.
+Model 17 (df3b2e16) against model 16 (5fd62fc9) on 32 cores, alternating: `bench/run.py reference-10ms training-25ms --seed 91017`. Cores were stolen in the first round. The digests are equal.
+
+| Case | Model 16, s | Model 17, s |
+|---|---|---|
+| `reference-10ms` | 9.8, 8.5, 10.2 | 16.9, 10.2, 10.2 |
+| `training-25ms` | 29.8, 13.4, 15.0 | 29.6, 15.0, 15.1 |
+
+That is level in the last round, and 12 to 20% slower in the second, where model 16 was quicker than in its own last. The CPU's warning (79931fe9) came later, and was not timed.
+
+- `carried_load` is null in most short runs of UDP players on a counted CPU: 11 of 13.
+- Off ext4 and XFS with reflinks, a power cut just after the end can again turn `complete` into `running`. The manual had promised that only for ext4.
+- With `--listen`, `status` gives no `committed_ns` for ten minutes after a lost folder. After a tie a standby says `detached`, and not `aborted`.
+- The names beside a shown file reach the workers and the identity, and a pack has the names in the folders that Python lists.
+- `ib_read_bw --use_hugepages` and the like now need `host.huge_pages`. A run may recover 20 more times before it aborts.
+
+Model 15 against be98bc9b on 32 quiet cores, alternating, with each build's own guests, on cec4cace: `bench/run.py reference-10ms training-25ms --seed 51015`.
 
 | Case | be98bc9b, s | Model 15, s |
 |---|---|---|
@@ -80,61 +112,41 @@ A refused `resume` now keeps what it has mended, where it used to promise to lea
 
 ## What no independent test has tried
 
-- The fixes of the 33 finds in fixes, above all 164ac509, 070dabb8, 1f84fbc8, 661ae15e, bb138cdb and 2e80b19c.
-- HomaModule's clock and rates, BPF, XDP and `mpi`; gdb, niceness and restartable sequences; `plan` and the report; `replay`; ee8aad7e.
-- Batches of verbs, flow labels and the hash of flows, which were only read. Epochs over 4 GiB, and real cgroups' limits. Goodput on Linux's stack.
-- The mends 1723b2fa, e74782e6 and d4ce3863, and 412230ae's slow link.
-- Of the speed work: `Detours`, teams of over 64, a lone worker's crews, and sweeps with idle workers. PyTorch beside the new rule for listings.
+- The mends of the 22 finds in fixes: 0b485010, 5a511813, db0619d3, 76e13747, c2a7bf2e, 7bca8428, b0d70d44, 83744da1 and df3b2e16.
+- Of model 17's fixes: legs that turn deaf, ssh, Kubernetes and Slurm, gdb on a kernel's payload, `rdma` beyond a million flows, cut goodput reports, spins on rings, and b2820808.
+- PyTorch, MPICH, the report in a browser, epochs over 4 GiB, and real cgroups' limits. 164ac509, 1723b2fa and d4ce3863 were only read.
 
-Most new tests were repeated 2 to 12 times, and not 20. Many unit tests and some others were never seen to fail without their fix, though their bugs' scripts were. `tests/slurm` was not run.
+Many new tests were repeated 1 to 10 times, and not 20. Some were never seen to fail without their fix, though their bugs' scripts were. `tests/slurm` was not run.
+
+The latest check of a record, on model 16, covered B1 to B6, T1 to T3, T6, T22, F1 to F3, F5, F9, F10, F12, F13, F23, F25 to F27, F30, F33, F37, Y5, Y8, Y11, R2 to R5, R21 and R22, in 78 runs with faults.
 
 ## Tests that are less strict than they were
 
-A second model found these, and they are not yet restored.
-
-| Test | What it now excuses |
-|---|---|
-| `test_tcp_lets_no_flow_wait_for_a_syn…` | It passes `--ahead 1000`, and so skips the default. |
-| Homa's test of unfinished requests | It matches a sum, and no longer exact rows. |
-| `test_a_lone_flow_is_never_quicker…` | Flows after a fault |
-| `test_all_take_part_if_the_first_team_lacks_memory`; `retreats > 0` in the simulation | A first team that fails; a shrink that is not taken back |
-| `stopped_player`; `test_a_standby_waits_for_room_for_its_term` | It holds no real player of a release; it stops at new progress, and not at the end. |
-
-With the speed work, a second model found these less strict:
-
-| Test | What it now excuses |
-|---|---|
-| `assert_outlives_a_kill_and_a_move` | It kills all workers, since one might sit out, and so tests no recovery with survivors. |
-| The fitness test of a worker that restarts | It loses one that plays. The idle one's case is gone. |
-| `partition_simulation.hpp` | The shape after a late order |
-| `test_timing.py` | Four orders of reads that had to fail were replaced. |
-| `test_shifts.py` | A replay's shifts are drawn, and no worker is really robbed. |
-| The fault tests, but for the storm of kills and those of slow machines and of sitting out | They pass `--no-rebalance`. On a crowded machine the struck worker sometimes sat out, and then clocks rightly take 0.75 s to stop, where the tests allow 0.7. So most no longer run the default mode, which a second model calls clearly narrower. They should choose their victim from the team instead. |
-
-One tolerance in the tests of `tcp`'s carried bytes went from 1e-6 to 1e-3. The edits of tests after 3a707764 had no second reader.
+[Most are restored](strict-tests.md), and the fault tests run in the default mode again, with joined epochs. `stopped_player` is still loose, and cuts between given workers still pass `--no-rebalance`.
+The four tests that that page calls replaced have had no second reader, nor have the edits to the tests of listings, of Linux at 800 Gb/s, of perftest's huge pages and of the bus.
+`test_standby_damage.py` flips a bit where it truncated. At a load of 150, two takeovers took 8.2 and 8.5 s where their tests allow 8, of which over 2 s were the replay. They take 6.0 s at a load of 40, as with model 16.
 
 ## What the targets still lack
 
-- **Storage.** Each disk call is failed in turn by a harness of its own, on the real code, and not in the cluster's simulation. Only three fault tests run with early joins.
-- **Machines.** The recall of resting workers has no test in CI. The test of 4 GiB only checks that the limit is gone.
-- **Hosts.** No check enforces that nothing reads the clock while a thread owes. The model's stack is still wiped after a crash, and not made afresh. The seeded crashes cover neither DPDK nor a counted kernel.
-- **Inputs.** The drawn changes compare the stored file with its original, but not the pack. `pins_under` asks `Visibility` about `hide`, but still has its own rule for what is newly shown.
-- **The manual.** Fidelity's figures were measured again only for HomaModule. The loose ends of be98bc9b and its weakened promises have not been gone through.
+- **Storage.** Each disk call is failed in turn by a harness of its own, on the real code, and not in the cluster's simulation.
+- **Machines.** The recall of resting workers has no test in CI. The test of 4 GiB only checks that the limit is gone. [Four unexplained failures](loose-ends-of-machines.md) did not recur.
+- **Hosts.** The check that nothing reads the clock while a thread owes has no test of its own. The guesses about `rdtsc` stay.
+- **The manual.** Fidelity's figures were measured again only for HomaModule, before Linux's queue limits changed, and for a few cells of the grid. Whether UGAL's direct way can beat the ideal was not examined.
+- **Loose ends of be98bc9b** that nobody has reproduced: a flipped bit in a checkpoint, a forged `job_flows.csv`, a deadlock that is reported late, escape codes that reach the terminal, and most of the small leads.
+- **The last checks** are still to be made: a record against every promise, faults on 16 separate machines, a fresh clone as another user than root, and the `.deb`.
 
 ## Noticed and left alone
 
 [Those of be98bc9b](targets-of-model-14.md#noticed-and-left-alone) stand, but for what the pages in `bugs/` have fixed. Remainders that answer wrongly are in the README. These are unconfirmed or small:
 
 - **Storage.** Backups that mix two histories of one run across joined files are untried. A drained worker may exit with 1 for a damaged segment of an old branch. A quota that `fstatvfs` does not show is noticed only when a join fails.
-  A signal during `--or-resume` left `.inputs-XXXXXX` behind, once.
-- **Machines.** Spreading by process ids seems to ignore a worker's own threads. A worker that is given notice while `resume` waits stays until `--join-timeout`. Checkpoints come at most every second epoch.
+  On XFS the last summary and its stand-in have one size, so rsync might keep `running`. By the code, project files with equal dates on another disk are not hashed.
+- **Machines.** Spreading by process ids ignores a worker's own threads. Any `EAGAIN` that ends the program passes for a lack of threads. Full disks on three idle workers cost six recoveries. `status` lists a vacant partition. A worker that is given notice while `resume` waits stays until `--join-timeout`. Checkpoints come at most every second epoch.
   Two tests of many machines stood for over five minutes at a load of 150, unexplained.
   A worker that returns waits for a due checkpoint, and a vacant partition is not filled while another sits out. A second loss in new work still spreads the hosts over robbed machines too.
   On two crowded cores a sound member was twice replaced as slow. `test_many_separate_machines_are_levelled…` failed once under overload, and its log was lost.
-- **Hosts.** `mpi` fails if a host dies before it has greeted the first. On 131,648 hosts with nine active, `transport` and `tcp` finished no flow in 40 s, once.
-- **Stacks.** Two cells of `bench/baseline_grid.py homa` now drop packets, at no cost in time. The stacks choose differently under `SO_REUSEPORT` with a bound device.
-  The model's TCP broke off after a pause of 70 s. A qdisc that `tc` sets still meets the raised send buffer.
-- **Results.** One empty cell takes a run's goodput out of the report. The logged reason under overlapping `loss` and `down` faults follows their order. `--vary "a=1, 2"` keeps the blank.
-  `replay --program` replaces every file with the same bytes.
+- **Hosts.** `mpi` fails if a host dies before it has greeted the first. A spin on a packet ring without `pause` meets the watchdog on the free CPU. On 131,648 hosts with nine active, `transport` and `tcp` finished no flow in 40 s, once.
+- **Stacks.** Two cells of `bench/baseline_grid.py homa` now drop packets, at no cost in time.
+  [HomaModule from a fast host to a slow one](homa-on-unequal-links.md) overflows a port. If `tc` drops a packet whose copy is read, whole datagrams are logged as discarded, but fragments are not.
+- **Results.** `plan` seems to leave out a costly start-up. One `ndp` incast of 32 is 13% slower than with model 16, and all are quicker than with 15.
   `verify` holds a packet to a range, and not to one time, where a drawn `rate` fault may change under it. It skips the links' stored sums if any segment is of an earlier format, or closed to its user.
-  With an overloaded receiver, one `ndp` incast now takes 29% longer. A second listing of Python's module path, as by `importlib.metadata`, stops a run until that folder is shown.
