@@ -32,7 +32,7 @@ Digests follow the player's binary: that of 03d19ffa gives others than be98bc9b'
 
 ## Counts
 
-With model 17, 30 bugs are open, of which 11 answer wrongly. Five lines of remainders in the README have no test.
+With model 17, 30 bugs are open, of which 11 answer wrongly. Six more lines in the README have no script.
 
 | Bugs | Fixed | Open |
 |---|---|---|
@@ -125,6 +125,17 @@ The latest check of a record, on model 16, covered B1 to B6, T1 to T3, T6, T22, 
 [Most are restored](strict-tests.md), and the fault tests run in the default mode again, with joined epochs. `stopped_player` is still loose, and cuts between given workers still pass `--no-rebalance`.
 The four tests that that page calls replaced have had no second reader, nor have the edits to the tests of listings, of Linux at 800 Gb/s, of perftest's huge pages and of the bus.
 `test_standby_damage.py` flips a bit where it truncated. At a load of 150, two takeovers took 8.2 and 8.5 s where their tests allow 8, of which over 2 s were the replay. They take 6.0 s at a load of 40, as with model 16.
+
+## Tests that fail now and then
+
+Both failed once in a run of CI on 6f8bda40, at a load of about 100. Neither was changed.
+
+- **`test_a_slow_worker_gives_way_to_a_spare` shows a bug of the `Decider`.** In CI the sound worker was replaced, twice. Of 20 copies on 24 cores, two named no worker in 150 s.
+  There the hosts had left the stopped worker, which still held up every round, and both workers' `robbed` was high: 0.93 and 1.37. The `Decider` is that of model 16.
+- **`test_joined_epochs_are_verified_and_mended_from_the_workers`** had the right results, but another line in `events.log` than it expects. The log was lost, and 14 copies on 8 cores passed.
+
+On 6f8bda40, all 499 scripts of earlier bugs were right, and 189 of be98bc9b's 198. Four of the nine are open. One needs HomaModule, and one was right when it was run again.
+`second-power-cut-ends-sitting-out` waits for a restore that an idle worker's loss no longer needs. `on-failure-abort-goes-on` at times kills an idle worker's unused zygote, and no guest. The last is [explained](bugs/old-linux-run-without-epochs-is-failed.md).
 
 ## What the targets still lack
 
