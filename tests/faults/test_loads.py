@@ -3,6 +3,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import signal
 import time
 from pathlib import Path
@@ -22,6 +23,33 @@ SERIES = LOADS | {name: BEACON_LOADS[name] for name in ("counted", "counted-verb
 def guests_of(worker):
     children = (path.read_text().split() for path in Path(f"/proc/{worker.pid}/task").glob("*/children"))
     return sorted(int(pid) for pids in children for pid in pids)
+
+
+def named_guests_of(worker):
+    """The name of each is its host's. The zygote, which stays when all hosts have left, is none."""
+    names = {}
+    for pid in guests_of(worker):
+        with contextlib.suppress(OSError):
+            names[pid] = Path(f"/proc/{pid}/comm").read_text()
+    return {pid: name for pid, name in names.items() if re.fullmatch(r"slowlight-\d+\n", name)}
+
+
+def hosts_processes(stage):
+    """The first of two workers that has any, and those."""
+    found = {}
+    stage.wait_for(lambda: found.update({name: named_guests_of(stage.running[name]) for name in (0, 1)})
+                   or any(found.values()))
+    return next(each for each in found.items() if each[1])
+
+
+def kill_a_guest(stage):
+    """A process that a shift has just copied to the other worker is needed no more, so then another."""
+    while "restoring" not in stage.log():
+        worker, guests = hosts_processes(stage)
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(max(guests), signal.SIGKILL)
+        stage.wait_for(lambda: guests[max(guests)] in named_guests_of(stage.running[1 - worker]).values()
+                       or "restoring" in stage.log())
 
 
 def renice(worker, niceness):
@@ -181,19 +209,15 @@ def test_threads_lose_their_cores_and_guests_are_stopped_and_killed(stage, expec
     stage.threads, stage.cores = {0: 3, 1: 3}, {0: cores}
     stage.run(2, *LOADS[load], *PATIENT)
 
-    def guests():
-        """All hosts may have shifted away from the first worker."""
-        return guests_of(stage.running[0]) or guests_of(stage.running[1])
-
     for ms in 0.5, 1.5, 2.5:
         stage.reach(ms)
         hog = stage.hog(draw.choice(cores))
-        for guest in draw.choices(guests(), k=10):
-            with contextlib.suppress(ProcessLookupError):  # some children only ask for huge pages, and exit
+        for guest in draw.choices(list(hosts_processes(stage)[1]), k=10):
+            with contextlib.suppress(ProcessLookupError):  # its host may have shifted
                 os.kill(guest, signal.SIGSTOP)
                 time.sleep(0.03)
                 os.kill(guest, signal.SIGCONT)
         hog.kill()
     assert stage.statuses()[-1]["recoveries"] == 0
-    os.kill(guests()[-1], signal.SIGKILL)
+    kill_a_guest(stage)
     assert stage.assert_promises_held(expected_with(*LOADS[load]))["recoveries"] == 1
