@@ -20,9 +20,19 @@ from stage import BRISK, PATIENT
 SERIES = LOADS | {name: BEACON_LOADS[name] for name in ("counted", "counted-verbs")}
 
 
+def threads_of(pid):
+    try:
+        return [int(name) for name in os.listdir(f"/proc/{pid}/task")]
+    except (FileNotFoundError, ProcessLookupError):
+        return []
+
+
 def guests_of(worker):
-    children = (path.read_text().split() for path in Path(f"/proc/{worker.pid}/task").glob("*/children"))
-    return sorted(int(pid) for pids in children for pid in pids)
+    children = []
+    for thread in threads_of(worker.pid):
+        with contextlib.suppress(OSError):  # a restore's threads come and go
+            children += map(int, Path(f"/proc/{worker.pid}/task/{thread}/children").read_text().split())
+    return sorted(children)
 
 
 def named_guests_of(worker):
@@ -54,9 +64,9 @@ def kill_a_guest(stage):
 
 def renice(worker, niceness):
     for pid in worker.pid, *guests_of(worker):
-        for thread in Path(f"/proc/{pid}").glob("task/*"):
+        for thread in threads_of(pid):
             with contextlib.suppress(ProcessLookupError):
-                os.setpriority(os.PRIO_PROCESS, int(thread.name), niceness)
+                os.setpriority(os.PRIO_PROCESS, thread, niceness)
 
 
 def targets(stage):
@@ -119,12 +129,12 @@ def test_whole_racks_on_any_number_of_threads_through_a_storm(stage, expected_wi
 @pytest.mark.parametrize("load", ["fresh", "fresh-causal-tcp"])
 def test_faults_strike_while_bodies_queue_for_a_slow_link(stage, expected_with, load):
     stage.run(4, *LOADS[load], *PATIENT)
-    for ms, victim in (0.5, 1), (1.2, 2), (2, 0):
+    for ms, first in (0.5, 1), (1.2, 2), (2, 0):
         stage.reach(ms)
         stage.cap(1, "100mbit")
         stage.reach()
         stage.reach()
-        stage.signal(signal.SIGSTOP, victim)
+        victim = stage.pause_a_member(first, *(name for name in range(4) if name != first))
         stage.outage(f"{victim} paused", 1, after=2, ridden_out=True)
         stage.signal(signal.SIGCONT, victim)
         stage.reach()

@@ -83,9 +83,9 @@ void ProcessGroup::reap() {
     const pid_t pid = wait4(wanted, &status, __WNOTHREAD, &usage);
     if (pid < 0 && (errno == EINTR || wanted > 0)) continue;
     if (pid < 0) break;
-    living_[pid / 64] &= ~bit_of(pid);
     reaped_cpu_s_ += seconds(usage.ru_utime) + seconds(usage.ru_stime);
     const std::lock_guard lock(mutex_);
+    living_[pid / 64] &= ~bit_of(pid);
     if (ended_.erase(pid) == 0 && status != 0) deaths_[pid] = status;
   }
   all_reaped_ = true;
@@ -103,8 +103,9 @@ pid_t ProcessGroup::spawn(unsigned thread, const contract::protocol::Spawn& requ
 }
 
 void ProcessGroup::note(pid_t pid) {
-  living_[pid / 64] |= bit_of(pid);
   const std::lock_guard lock(mutex_);
+  if (getpgid(pid) != id_) return;  // it has been reaped already, and its death must stand
+  living_[pid / 64] |= bit_of(pid);
   deaths_.erase(pid);  // of an earlier one with that id
   spawned_.push_back(pid);
 }
