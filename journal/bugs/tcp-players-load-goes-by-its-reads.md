@@ -7,4 +7,4 @@
 - **Not taken:** without the report, headers count again. To doubt a report that differs from the stack's count gives no figure, and takes a guess at the headers.
 - **Test:** `test_the_carried_load_of_tcp_goes_by_when_bytes_come` in `tests/e2e/traffic/test_true_times.py`.
 - **Cost:** a row in `carried.csv`, and a few instructions in each round of the player, so its runs on a counted CPU move.
-- **Left:** `late-tcp-reader-beside-another-program`. To doubt the difference there would cost the right figure beside cross traffic. A mark for each program that opens a stream would tell the two apart.
+- **Left:** [a player beside another program](late-tcp-reader-beside-another-program.md), since fixed. To doubt the difference there would cost the right figure beside cross traffic. A mark for each program that opens a stream would tell the two apart.

@@ -59,8 +59,9 @@ enum class GoodputBasis : uint8_t {
   kAwaitsReport,  // they are for a player, which tells
   kUnknown,       // nobody tells
   kReport,        // this is what a player has told
-  kLateIn,        // these two are in no row: see LateLoadSample
+  kLateIn,        // from here on they are in no row: see LateLoadSample
   kLateOut,
+  kReporters,  // see ReporterLoadSample
 };
 
 // With its receiver, a flow of goodput.csv.

@@ -58,6 +58,11 @@ void GoodputMeter::count_late(VirtualTime came, uint32_t bytes) {
   list({kNever, bytes, {.basis = load_.covers(came) ? kLateOut : kLateIn}});
 }
 
+void GoodputMeter::count_reporter(int process) {
+  if (const uint64_t bytes = streams_.take_bytes_of(process))
+    list({kNever, bytes, {.basis = contract::GoodputBasis::kReporters}});
+}
+
 void GoodputMeter::count_report(VirtualTime time, contract::FlowKey flow, uint64_t bytes) {
   flow.basis = contract::GoodputBasis::kReport;
   list({time < watch_.window.from ? kNever : watch_.start_for_reports(time), bytes, flow});

@@ -10,6 +10,7 @@
 #include "contract/port.hpp"
 #include "freestanding/ring.hpp"
 #include "nic/datagram_owners.hpp"
+#include "nic/stream_owners.hpp"
 
 namespace slowlight::nic {
 
@@ -73,7 +74,9 @@ class GoodputMeter {
   // For bytes that are sure to be no repeats.
   void count_stream(const Bearer& bearer, uint32_t bytes) {
     port_.goodput.stream_bytes += bytes;
-    port_.goodput.stream_load_bytes += place(bearer, bytes, false);
+    const uint32_t in_load = place(bearer, bytes, false);
+    port_.goodput.stream_load_bytes += in_load;
+    streams_.count(bearer.flow.destination_port, in_load);
   }
 
   void count_opaque(const Bearer& bearer, uint32_t bytes) {
@@ -93,6 +96,9 @@ class GoodputMeter {
   }
   void count_late(VirtualTime came, uint32_t bytes);
 
+  // The process says what it has carried. See ReporterLoadSample.
+  void count_reporter(int process);
+
   // A player has read so many bytes for the first time.
   void count_report(VirtualTime time, contract::FlowKey flow, uint64_t bytes);
   // A player counts those in a ring, and so holds none back. An empty report says so.
@@ -105,6 +111,7 @@ class GoodputMeter {
 
   Arena& arena() const { return arena_; }
   DatagramOwners& owners();
+  StreamOwners& streams() { return streams_; }
   bool tabulates() const { return watch_.interval != Duration{}; }
   bool has_others() const { return has_others_; }  // programs that play no flows
 
@@ -135,6 +142,7 @@ class GoodputMeter {
   void (*const flush_port_)();
   Ring<Holds> holds_;                 // by time
   DatagramOwners* owners_ = nullptr;  // once there is anything to say
+  StreamOwners streams_{arena_};
 
   // Last, beside what else every arrival touches.
   contract::Port& port_;

@@ -38,6 +38,7 @@ bool covers_measurements(const NetworkExtent& network, const Segment& records) {
          all(&RdmaCounts::host, hosts) && all(&ExhaustedPairs::host, hosts) &&
          all(&UnsentDrops::host, hosts) && all(&LoadSample::host, hosts) &&
          all(&StreamLoadSample::host, hosts) && all(&OpaqueLoadSample::host, hosts) &&
+         all(&LateLoadSample::host, hosts) && all(&ReporterLoadSample::host, hosts) &&
          all(&ReceiptSample::host, hosts) && all(&PollingRecord::host, hosts) &&
          all(&contract::Release::host, hosts);
 }

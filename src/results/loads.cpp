@@ -140,6 +140,14 @@ void Loads::Host::take_report(uint64_t in_period, uint64_t in_run) {
   }
 }
 
+// How far all that its players of streams say they read in the period is from what came for them then.
+uint64_t Loads::Host::misread(uint64_t read, size_t players, size_t programs) const {
+  uint64_t came = to_reporters + in_datagrams.value_or(0);
+  if (players < 2 && programs > 1) came += excess(goodput, stream_goodput + others_goodput);
+  if (programs < 2 && run_opaque != 0) came = goodput;
+  return std::max(came, read) - std::min(came, read);
+}
+
 Loads::Loads(const OutputContext& context, const LoadPeriod& period)
     : LoadFigures(context, period), hosts_(context.topology.hosts()) {}
 
@@ -162,6 +170,8 @@ void Loads::add_epoch(const Segment& records) {
     host_of(sample).late_in += sample.in_bytes;
     host_of(sample).late_out += sample.out_bytes;
   }
+  for (const ReporterLoadSample& sample : measurements_of<ReporterLoadSample>(records))
+    host_of(sample).to_reporters += sample.bytes;
   for (const ReceiptSample& sample : measurements_of<ReceiptSample>(records)) {
     host_of(sample).run_goodput += sample.bytes;
     host_of(sample).run_opaque += sample.opaque_bytes;
@@ -217,13 +227,16 @@ std::optional<std::string> Loads::read_reports() {
     is_bad[id] = rows ? 0 : 1;
     host.is_straddled = is_straddled(id);
     if (!rows || host.is_straddled) return;
-    if (rows->framing && programs[id] == 1 && host.run_opaque == 0)
+    host.in_datagrams = reported_in_datagrams(folder, players[id], host.run_goodput);
+    uint64_t late = std::max(host.late_in, host.late_out);
+    if (rows->framing && players[id].size() < 2 && host.to_reporters >= host.goodput) {
       rows->in_period = excess(host.goodput, *rows->framing);
-    if (rows->in_run == 0)
-      host.late = std::min(std::max(host.late_in, host.late_out), host.carried_max() - host.carried_min());
+    } else if (rows->framing) {
+      late += host.misread(rows->in_period + *rows->framing, players[id].size(), programs[id]);
+    }
+    if (rows->in_run == 0) host.late = std::min(late, host.carried_max() - host.carried_min());
     host.reported_by_some = rows->in_period;
     if (have_all_reported(folder, players[id])) host.take_report(rows->in_period, rows->in_run);
-    host.in_datagrams = reported_in_datagrams(folder, players[id], host.run_goodput);
   });
   const size_t id = std::ranges::find(is_bad, 1) - is_bad.begin();
   if (id == hosts_.size()) return std::nullopt;

@@ -41,9 +41,11 @@ class Loads : public LoadFigures {
     bool is_apportioned = false;           // `reported` is the period's share of a report on the whole run
     bool is_straddled = false;
     uint64_t late_in = 0, late_out = 0;  // see LateLoadSample
+    uint64_t to_reporters = 0;           // see ReporterLoadSample
     uint64_t late = 0;                   // the most by which those have made its reports wrong
 
     void take_report(uint64_t in_period, uint64_t in_run);
+    uint64_t misread(uint64_t read, size_t players, size_t programs) const;
     uint64_t estimate() const;
     uint64_t carried_min() const;
     uint64_t carried_max() const { return std::min(goodput, under_way_to); }

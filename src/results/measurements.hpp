@@ -254,6 +254,15 @@ struct LateLoadSample {
   uint64_t out_bytes = 0;  // came in it, and left after it
 };
 
+// What has come in that period to the streams of processes that write carried.csv. It counts when they do.
+struct ReporterLoadSample {
+  using Plain = void;
+  static constexpr const char* kKind = "load.reporters";
+
+  uint64_t host = 0;
+  uint64_t bytes = 0;
+};
+
 // All of a host's goodput in the epoch.
 struct ReceiptSample {
   using Plain = void;

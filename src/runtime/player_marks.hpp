@@ -17,11 +17,14 @@ void mark_writer(const Node& file, std::string_view bytes);
 // no socket. Returns whether the ports of such sockets matter: the host has players, and other programs.
 bool mark_datagram_user(uint32_t protocol);
 
+// It has opened a socket of TCP or SCTP. Returns whether its port matters: see nic::StreamOwners.
+bool mark_stream_user();
+
 // It has opened something that can send what neither TCP nor an RDMA NIC counts the repeats of.
 void mark_uncounted_sender();
 
-// After a call that may have given such a UDP socket a port, or taken it away; and when it closes.
-void mark_udp_port(File& socket, uint16_t port);
+// After a call that may have given such a socket a port, or taken it away; and when it closes.
+void mark_port(File& socket, uint16_t port);
 
 // The running thread counts its new bytes there, for as long as the file is open. See contract::NewBytesRing.
 void watch_new_bytes(const File& file, uintptr_t ring);

@@ -16,8 +16,12 @@ bool HostGoodput::take(contract::Port& port, const Context& context, HostId host
   if (count > contract::Port::kReceiptsMax) return false;
   for (uint32_t i = 0; i < count; ++i) {
     const auto [start, bytes, flow] = read_once(port.receipts[i]);
-    if (!context.topology.can_send(flow.source) || flow.basis > contract::GoodputBasis::kLateOut)
+    if (!context.topology.can_send(flow.source) || flow.basis > contract::GoodputBasis::kReporters)
       return false;
+    if (flow.basis == contract::GoodputBasis::kReporters) {
+      totals_.reporters_bytes += bytes;
+      continue;
+    }
     if (flow.basis >= contract::GoodputBasis::kLateIn) {
       (flow.basis == contract::GoodputBasis::kLateIn ? totals_.late_in_bytes : totals_.late_out_bytes) +=
           bytes;
@@ -52,13 +56,14 @@ void HostGoodput::count_for_flow(const contract::GoodputWatch& watch, Period who
 void HostGoodput::close_epoch(const contract::Port& port, const Context& context, HostId host,
                               VirtualTime held_since, Segment& segment) {
   const auto [stream_bytes, opaque_bytes, load_bytes, stream_load_bytes, others, unknown, last_for_player,
-              late_in, late_out] = std::exchange(totals_, {});
+              late_in, late_out, reporters] = std::exchange(totals_, {});
   if (context.traffic) {
     add_measurement(segment, LoadSample{host, load_bytes});
     if (stream_load_bytes != 0 && port.config.program_count > 1)
       add_measurement(segment, StreamLoadSample{host, stream_load_bytes});
     if (others + unknown != 0) add_measurement(segment, OpaqueLoadSample{host, others, unknown});
     if (late_in + late_out != 0) add_measurement(segment, LateLoadSample{host, late_in, late_out});
+    if (reporters != 0) add_measurement(segment, ReporterLoadSample{host, reporters});
     if (stream_bytes + opaque_bytes != 0)
       add_measurement(segment, ReceiptSample{host, stream_bytes + opaque_bytes, opaque_bytes});
   }

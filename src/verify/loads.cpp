@@ -311,11 +311,13 @@ void Loads::check_carried(const Settings& settings) const {
     std::optional<Report> report =
         reported_in(record_, fmt::format("hosts/h{}/carried.csv", id), row.run_goodput);
     if (row.is_straddled) report.reset();
-    if (report && report->framing && players[id].size() == 1 && row.run_opaque == 0)
-      report->in_period = std::max<int64_t>(row.goodput - *report->framing, 0);
-    const int64_t least = std::min(std::max({host.inside_to, report.value_or(Report{}).in_period,
-                                             row.goodput + host.finished_to - row.run_goodput}),
-                                   most);
+    const int64_t sure =
+        std::min(std::max(host.inside_to, row.goodput + host.finished_to - row.run_goodput), most);
+    // No table tells whether all the goodput was the player's, so its framing may or may not be taken off.
+    if (report && report->framing && std::ranges::count(players[id], true) < 2 &&
+        row.carried == std::clamp(row.goodput - *report->framing, sure, most))
+      report->in_period = row.carried;
+    const int64_t least = std::clamp(report.value_or(Report{}).in_period, sure, most);
     const auto by_share = host.due_to >= row.run_goodput
                               ? most
                               : static_cast<int64_t>(__int128_t{row.goodput} * host.due_to / row.run_goodput);

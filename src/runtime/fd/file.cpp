@@ -53,7 +53,7 @@ long File::await_on(WaitQueue& queue, uint32_t interest, VirtualTime deadline, b
 }
 
 [[gnu::noinline]] void File::close() {
-  if (udp_port != 0) mark_udp_port(*this, 0);
+  if (noted_port != 0) mark_port(*this, 0);
   notify(kFileClosed);
   delete this;
 }

@@ -170,8 +170,8 @@ class File {
   WaitQueue waiters;
   int flags;
   const FileKind kind;
-  enum class UdpOwner : uint8_t { kUnnoted, kPlayer, kOther } udp_owner{};  // see player_marks.hpp
-  uint16_t udp_port = 0;
+  enum class PortOwner : uint8_t { kUnnoted, kPlayer, kOther, kStream } port_owner{};  // see player_marks.hpp
+  uint16_t noted_port = 0;
   uint16_t permissions = 0777;  // of a socket
 
  private:

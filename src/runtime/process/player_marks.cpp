@@ -51,9 +51,11 @@ void mark_opener(const Node& file) {
 }
 
 void mark_writer(const Node& file, std::string_view bytes) {
-  if (all_programs().size() < 2 || file.parent != file_system().working_folder) return;
-  if (link::port().config.has_traffic && file.name == kCarriedFile)
-    leave_mark(JournalRecord::Kind::kAppend, kCarriedByFile, bytes);
+  if (file.parent != file_system().working_folder) return;
+  const bool reports_load = link::port().config.has_traffic && file.name == kCarriedFile;
+  if (reports_load) goodput_meter().count_reporter(this_process().pid);
+  if (all_programs().size() < 2) return;
+  if (reports_load) leave_mark(JournalRecord::Kind::kAppend, kCarriedByFile, bytes);
   if (file.name == kCountersFile) leave_mark(JournalRecord::Kind::kAppend, kCountersByFile, bytes);
 }
 
@@ -66,15 +68,23 @@ bool mark_datagram_user(uint32_t protocol) {
   return players != 0 && goodput_meter().has_others();
 }
 
+bool mark_stream_user() {
+  return link::port().config.has_traffic && goodput_meter().streams().note_socket(this_process().pid);
+}
+
 void mark_uncounted_sender() {
   if (all_programs().size() > 1 && datagram_owners().note_sender(this_process().program))
     leave_mark(JournalRecord::Kind::kCreate, kUncountedByFile, {});
 }
 
-void mark_udp_port(File& socket, uint16_t port) {
-  const bool plays = socket.udp_owner == File::UdpOwner::kPlayer;
-  if (socket.udp_port != 0) datagram_owners().free_port(socket.udp_port, plays);
-  if ((socket.udp_port = port) != 0) datagram_owners().take_port(port, plays);
+void mark_port(File& socket, uint16_t port) {
+  if (socket.port_owner == File::PortOwner::kStream) {
+    if ((socket.noted_port = port) != 0) goodput_meter().streams().take_port(port, this_process().pid);
+    return;
+  }
+  const bool plays = socket.port_owner == File::PortOwner::kPlayer;
+  if (socket.noted_port != 0) datagram_owners().free_port(socket.noted_port, plays);
+  if ((socket.noted_port = port) != 0) datagram_owners().take_port(port, plays);
 }
 
 void watch_new_bytes(const File& file, uintptr_t ring) {

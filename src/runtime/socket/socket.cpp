@@ -135,7 +135,7 @@ long SocketRef::pass_on() const { return file_ ? file_->take_socket_call() : -EB
 
 // The port lies at the same place in both families' addresses.
 [[gnu::cold, gnu::noinline]] void BindingSocketRef::note_port(File& file, bool may_unbind) {
-  if (file.udp_port != 0 && !may_unbind) return;
+  if (file.noted_port != 0 && !may_unbind) return;
   SocketAddress name;
   name.set(sockaddr_in6{});
   if (Socket* socket = Socket::of(&file)) {
@@ -143,7 +143,7 @@ long SocketRef::pass_on() const { return file_ ? file_->take_socket_call() : -EB
   } else {
     file.read_kernel_name(&name.storage, name.bytes);
   }
-  mark_udp_port(file, __builtin_bswap16(name.as<sockaddr_in>().sin_port));
+  mark_port(file, __builtin_bswap16(name.as<sockaddr_in>().sin_port));
 }
 
 bool may_see_packets() { return this_process().credentials.capabilities[0].effective >> CAP_NET_RAW & 1; }

@@ -110,12 +110,12 @@ class SocketRef {
   FileRef file_;
 };
 
-// For a call that may give the socket a port. See mark_udp_port().
+// For a call that may give the socket a port. See mark_port().
 class BindingSocketRef : public SocketRef {
  public:
   explicit BindingSocketRef(bool may_unbind = false) : may_unbind_(may_unbind) {}
   ~BindingSocketRef() {
-    if (file_ && file_->udp_owner != File::UdpOwner::kUnnoted) [[unlikely]]
+    if (file_ && file_->port_owner != File::PortOwner::kUnnoted) [[unlikely]]
       note_port(*file_.get(), may_unbind_);
   }
 

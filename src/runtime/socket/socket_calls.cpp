@@ -53,8 +53,11 @@ long sys_socket(int domain, int type, int protocol) {
   if (opaque != 0 && mark_datagram_user(opaque) && opaque == IPPROTO_UDP &&
       (type & ~kTypeFlags) != SOCK_RAW) {
     const bool plays = link::port().config.programs[this_process().program].plays_flows;
-    made->udp_owner = plays ? File::UdpOwner::kPlayer : File::UdpOwner::kOther;
+    made->port_owner = plays ? File::PortOwner::kPlayer : File::PortOwner::kOther;
   }
+  const bool is_stream =
+      opaque == 0 && (domain == AF_INET || domain == AF_INET6) && !contract::is_icmp(protocol);
+  if (is_stream && mark_stream_user()) made->port_owner = File::PortOwner::kStream;
   return descriptors().install(made, type & SOCK_CLOEXEC);
 }
 
@@ -95,7 +98,7 @@ long sys_name(int fd, GuestPtr<void> guest_address, GuestPtr<socklen_t> guest_by
 }
 
 long sys_listen(int fd, int backlog) {
-  SocketRef socket;
+  BindingSocketRef socket;
   if (!socket.find(fd)) return socket.pass_on();
   return socket->listen(std::min<uint32_t>(backlog, kBacklogMax));
 }

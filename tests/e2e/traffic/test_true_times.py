@@ -2,7 +2,7 @@
 import pytest
 
 from baselines.test_own_paths import listing
-from harness import experiment, fat_tree, program, slowlight
+from harness import GUESTS, experiment, fat_tree, program, slowlight
 
 
 def test_a_host_with_a_clock_of_its_own_reports_no_flow(lab):
@@ -30,6 +30,31 @@ def test_the_carried_load_of_tcp_goes_by_when_bytes_come(lab, host):
     assert output.summary["flows"]["carried_load"] > 0.05
     for row in output.table("loads.csv"):
         assert 0 <= int(row["received_bytes"]) - int(row["carried_bytes"]) < 100
+    slowlight("verify", output.path)
+
+
+SINK = "socat -u TCP-LISTEN:9 /dev/null"
+
+
+@pytest.mark.parametrize(("beside", "host", "is_known"), [
+    ("sleep", {"cpu": "counted"}, True), ("sink", {}, True), ("sink", {"stack": "linux"}, True),
+    ("sink", {"byte_cost": "500ps"}, False), ("helper", {}, True), ("helper", {"byte_cost": "500ps"}, False)], ids=str)
+def test_the_carried_load_of_tcp_beside_another_process_is_right_or_null(lab, beside, host, is_known):
+    player = f"exec {GUESTS / 'tcp'} {{index}} {{flows}}"
+    commands = {"sleep": [player, "exec sleep 1"], "sink": [player, f"exec {SINK}"], "helper": [f"{SINK} & {player}"]}
+    output = lab.run(experiment(
+        *(program("0-3", "sh", "-c", command, expect="any") for command in commands[beside]),
+        program(4, "socat", "-u", "/dev/zero", "TCP:h0:9", start="2ms", expect="any"),
+        topology=fat_tree(1, 1, 5, rate="40Gbps"), seed=4, host=host, stop="6500us",
+        traffic={"backgrounds": [{"name": "a", "hosts": "0-3", "sizes": "2MB", "load": 0.8}], "start": "3ms",
+                 "duration": "3ms"},
+        measure={"goodput": "0-3", "goodput_by": "pair", "interval": "100us", "from": "3ms", "to": "6ms"}))
+    rows = output.table("goodput.csv")
+    assert any(row["src"] == "4" for row in rows) == (beside != "sleep")
+    assert (output.summary["flows"]["carried_load"] is not None) == is_known
+    if is_known:
+        assert sum(int(row["carried_bytes"]) for row in output.table("loads.csv")) == pytest.approx(
+            sum(int(row["bytes"]) for row in rows if row["src"] != "4"), rel=0.01)
     slowlight("verify", output.path)
 
 
