@@ -84,7 +84,11 @@ void Ports::watch(Number port, int operation, uint32_t events) const {
 
 void Ports::send_from(Number port, std::span<mmsghdr> messages) {
   if (!kept_.contains(port)) {
-    messages = send_all(sockets_[port], messages, when_full_ == WhenFull::kKeep ? MSG_DONTWAIT : 0);
+    messages = send_all(sockets_[port], messages, MSG_DONTWAIT);
+    if (!messages.empty() && when_full_ == WhenFull::kWait) {
+      has_waited_ = true;
+      messages = send_all(sockets_[port], messages, 0);
+    }
     if (messages.empty()) return;
     open_epoll();
     watch(port, EPOLL_CTL_MOD, EPOLLIN | EPOLLOUT);

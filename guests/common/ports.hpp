@@ -11,6 +11,7 @@
 #include <deque>
 #include <map>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "common/settings.hpp"
@@ -37,6 +38,9 @@ class Ports {
 
   // Sends each message from the port beside it, in order for each port.
   void send(std::span<mmsghdr> messages, std::span<const Number> ports);
+
+  // Whether send() has waited since this was last asked, so that the time that was read before is stale.
+  bool has_waited() { return std::exchange(has_waited_, false); }
 
   // Waits for at most `timeout`. Returns how many of the messages it filled. The ports beside them must
   // begin as kListening.
@@ -66,6 +70,7 @@ class Ports {
   const WhenFull when_full_;
   const bool has_one_;
   const uint32_t nic_address_;
+  bool has_waited_ = false;
   bool more_waiting_ = false;  // the last batch was full
   int epoll_ = -1;             // once there are two, or one was full
   std::vector<int> sockets_;

@@ -39,7 +39,9 @@ class TransportLoop {
     for (Nanos last_heard = now; !player_.all_finished() || now < last_heard + linger;) {
       const Nanos next_send = send_due(now);
       const Nanos deadline = player_.all_finished() ? last_heard + linger : next_send;
-      receive(spins ? 0 : std::min(deadline - now, kWaitMax));
+      bool is_stale = false;
+      for (Nic* nic : nics_) is_stale |= nic->protocol.socket().ports().has_waited();
+      receive(spins || is_stale ? 0 : std::min(deadline - now, kWaitMax));
       const Nanos wanted = std::max(deadline, now);
       now = clock_now();
       for (Nic* nic : nics_) {

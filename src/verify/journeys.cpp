@@ -70,8 +70,9 @@ struct Event {
   int64_t seq = 0;
   uint32_t link = 0;
   bool leaves = false;
-  int64_t bytes = 0, done_ps = 0, needed_ps = 0;  // if so
-  int64_t destination = 0, ordinal = 0;           // if not, and the second only at a host
+  int64_t bytes = 0;
+  int64_t done_ps = 0, needed_ps = 0;    // if it leaves
+  int64_t destination = 0, ordinal = 0;  // if not, and the second only at a host
 };
 
 [[gnu::flatten]] void parse_event(const Record& record, const TableReader& row, Event& event) {
@@ -92,8 +93,8 @@ struct Event {
   } else {
     row.expect(kind == "forward" || kind == "arrive", "a switch has only arrivals, which it forwards");
   }
+  event.bytes = row.integer(7);
   if (event.leaves) {
-    event.bytes = row.integer(7);
     event.done_ps = row.integer(9);
     event.needed_ps = serialization_ps(event.bytes, link.rate_bps);
   } else {
@@ -108,6 +109,7 @@ struct Whereabouts {
   bool arrived = false;
   int64_t arrival_ps = 0;
   int64_t seq = 0;  // in full
+  int64_t bytes = 0;
 };
 
 std::string name_of(const Record& record, uint64_t packet, const Whereabouts& last) {
@@ -206,7 +208,7 @@ class Journeys {
     LinkHistory& history = links_[link_id];
     trace_.expect(event, now_ps_ >= history.busy_until_ps, "the link is still sending another packet");
     history.busy_until_ps = done_ps;
-    last = {.link = link_id, .arrival_ps = done_ps + link.latency_ps, .seq = event.seq};
+    last = {.link = link_id, .arrival_ps = done_ps + link.latency_ps, .seq = event.seq, .bytes = event.bytes};
     count(history.sent, packet, last.arrival_ps);
   }
 
@@ -221,6 +223,8 @@ class Journeys {
                   "the packet is not on this link");
     trace_.expect(event, now_ps_ == last.arrival_ps, "the packet arrives {} ps {}",
                   std::abs(now_ps_ - last.arrival_ps), now_ps_ < last.arrival_ps ? "early" : "late");
+    trace_.expect(event, is_new || event.bytes == last.bytes, "the packet has {} bytes, and was sent with {}",
+                  event.bytes, last.bytes);
     last.arrived = true;
     count(links_[link_id].received, packet, now_ps_);
     packets_ += is_new ? 1 : 0;

@@ -31,6 +31,11 @@ def test_a_slice_of_the_grid_on_linux(guest):
     assert_right(guest, "--stacks", "linux", "--patterns", "lone", "--gbps", 800, "--rtts-us", 4, 200)
 
 
+def test_a_sender_does_not_sleep_on_after_a_send_that_blocked():
+    assert_right("transport", "--stacks", "linux", "--patterns", "lone", "--gbps", 10, "--mtus", 9000,
+                 "--rtts-us", 200)
+
+
 @pytest.mark.parametrize("guest", ["transport", "ndp", "hpcc"])
 def test_probes_leave_a_wide_incast_its_link(guest):
     assert_right(guest, "--stacks", "model", "--patterns", "incast-1000", "--gbps", 10, "--mtus", 1500,

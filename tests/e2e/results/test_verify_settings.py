@@ -59,6 +59,11 @@ def delay_first(link_name, by_ps):
     return change
 
 
+def grow_first_arrival(rows):
+    row = next(row for row in rows if row["event"] == "arrive")
+    row["bytes"] = int(row["bytes"]) + 64
+
+
 def relabel(old, new):
     return lambda rows: next(row for row in rows if row["reason"] == old).update(reason=new)
 
@@ -72,6 +77,7 @@ def mark(source, flag):
 @pytest.mark.parametrize("name, change, complaint", [
     ("trace.csv.zst", delay_first(("send", "h1"), 1), "sending takes"),
     ("trace.csv.zst", delay_first(("forward", "tor0"), -100_000), "sending takes"),
+    ("trace.csv.zst", grow_first_arrival, "and was sent with"),
     ("drops.csv.zst", relabel("link_loss", "link_down"), "no such fault"),
     ("links.csv.zst", mark("tor0", "1"), "has none for it"),
     ("links.csv.zst", mark("agg1.0", "0"), "has one for it"),
