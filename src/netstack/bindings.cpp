@@ -25,6 +25,24 @@ bool excludes(const auto& other, bool other_listens, const Sharing& wish, Addres
   return !wish.reuse_address || !other.reuse_address || other_listens;
 }
 
+auto score_of(const Binding& binding) {
+  return std::tuple(binding.remote.ip != 0, binding.local.ip != 0, binding.interface != 0,
+                    !binding.is_of_ipv6_socket);
+}
+
+// Linux looks at the latest first, but puts a socket of IPv6 that shares its port at the end.
+auto place_of(const Binding& binding) {
+  const auto serial = static_cast<int64_t>(binding.serial);
+  return std::tuple(binding.remote.ip == 0, binding.local.ip == 0,
+                    binding.is_of_ipv6_socket && binding.reuse_port ? serial : -serial);
+}
+
+bool are_of_one_group(const Binding& one, const Binding& other) {
+  return one.reuse_port && other.reuse_port && one.receiving && other.receiving && one.local == other.local &&
+         one.interface == other.interface && one.is_of_ipv6_socket == other.is_of_ipv6_socket &&
+         one.ipv6_only == other.ipv6_only;
+}
+
 }  // namespace
 
 int Bindings::bind(Ip& ip, Binding& binding, Address local) {
@@ -43,6 +61,10 @@ void Bindings::unbind(Binding& binding) {
   table_.remove(binding);
   binding.serial = 0;
   binding.local.port = 0;
+}
+
+void Bindings::begin_listening(Binding& binding) {
+  if (!std::exchange(binding.receiving, true)) binding.serial = ++serials_;
 }
 
 PortHold* Bindings::hold(Arena& arena, Address local, const Sharing& sharing) {
@@ -72,15 +94,33 @@ bool Bindings::conflicts(const Binding& binding, Address local) const {
 
 bool Bindings::in_use(uint16_t port) const { return has_port(table_, port); }
 
-// A socket of IPv4 comes before one of IPv6. Among equals the latest to bind wins, unless they share
-// the port: then each flow draws lots.
-[[gnu::noinline]] bool Bindings::outranks(const Binding& first, const Binding& second, Address remote) {
-  const auto rank = [&](const Binding& binding) {
-    const uint64_t lot = binding.reuse_port ? mix(remote.ip, remote.port, binding.serial) : binding.serial;
-    return std::tuple(binding.remote.ip != 0, binding.local.ip != 0, binding.interface != 0,
-                      !binding.is_of_ipv6_socket, lot);
-  };
-  return rank(first) > rank(second);
+Binding* Bindings::first_above(const Binding* best, Address local, Address remote) const {
+  Binding* first = nullptr;
+  for (Binding* binding = table_.chain(local.port); binding; binding = binding->chained) {
+    if (matches(*binding, local, remote) && (!best || score_of(*binding) > score_of(*best)) &&
+        (!first || place_of(*binding) < place_of(*first)))
+      first = binding;
+  }
+  return first;
+}
+
+// Linux looks for the highest score, but stops at a group that shares the port, unless one of those is
+// connected. In a group each flow draws lots.
+[[gnu::noinline]] Binding* Bindings::choose(Address local, Address remote) const {
+  const auto lot = [&](const Binding& binding) { return mix(remote.ip, remote.port, binding.serial); };
+  Binding* best = nullptr;
+  while (Binding* better = first_above(best, local, remote)) {
+    best = better;
+    if (!better->reuse_port || better->remote.ip != 0) continue;
+    bool has_connected = false;
+    for (Binding* member = table_.chain(local.port); member; member = member->chained) {
+      if (!are_of_one_group(*member, *better)) continue;
+      has_connected |= member->remote.ip != 0;
+      if (member->remote.ip == 0 && lot(*member) > lot(*best)) best = member;
+    }
+    if (!has_connected) break;
+  }
+  return best;
 }
 
 }  // namespace slowlight::netstack

@@ -1,6 +1,8 @@
 // One protocol's table of local ports: who may bind where, and who gets a packet. The rules are Linux's.
 #pragma once
 
+#include <utility>
+
 #include "freestanding/chain_table.hpp"
 #include "netstack/ip.hpp"
 
@@ -31,7 +33,7 @@ struct Binding : Sharing {
   Binding* chained = nullptr;
   Address local;
   Address remote;       // with an address, it takes only that peer's packets
-  uint64_t serial = 0;  // its place in the order of binding, from 1
+  uint64_t serial = 0;  // its place in the order of binding, or of listening, from 1
 };
 
 // Keeps bind() from the address of TCP connections, those in TIME-WAIT too. One stands for all that are
@@ -62,6 +64,7 @@ class Bindings {
   // Port 0 chooses a free one. Returns 0 or -EADDRINUSE.
   int bind(Ip& ip, Binding& binding, Address local);
   void unbind(Binding& binding);
+  void begin_listening(Binding& binding);
 
   PortHold* hold(Arena& arena, Address local, const Sharing& sharing);
   void release(Arena& arena, PortHold* hold);
@@ -70,12 +73,12 @@ class Bindings {
   bool conflicts(const Binding& binding, Address local) const;
   bool in_use(uint16_t port) const;  // by a bound socket
 
-  // The most specific match, or null. Equals that share by SO_REUSEPORT each get their own flows.
+  // Who gets such a packet, or null. Equals that share by SO_REUSEPORT each get their own flows.
   Binding* find(Address local, Address remote) const {
-    Binding* best = nullptr;
+    Binding* found = nullptr;
     for (Binding* binding = table_.chain(local.port); binding; binding = binding->chained)
-      if (matches(*binding, local, remote) && (!best || outranks(*binding, *best, remote))) best = binding;
-    return best;
+      if (matches(*binding, local, remote) && std::exchange(found, binding)) return choose(local, remote);
+    return found;
   }
 
   // Tries the ephemeral ports from a random start, and gives the first that is `usable`, or 0.
@@ -97,7 +100,8 @@ class Bindings {
     if (binding.remote.ip == 0) return true;
     return binding.remote.ip == remote.ip && (binding.remote.port == 0 || binding.remote.port == remote.port);
   }
-  static bool outranks(const Binding& first, const Binding& second, Address remote);
+  Binding* choose(Address local, Address remote) const;
+  Binding* first_above(const Binding* best, Address local, Address remote) const;
 
   ChainTable<Binding> table_;
   ChainTable<PortHold> holds_;

@@ -54,7 +54,7 @@ int Tcp::listen(Listener& listener, uint32_t backlog) {
     if (const int error = bind(listener, {listener.local.ip, 0})) return error;
   forget_expired();
   if (!listener.receiving && ports_.conflicts(listener, listener.local)) return -EADDRINUSE;
-  listener.receiving = true;
+  ports_.begin_listening(listener);
   listener.backlog_ = backlog;
   return 0;
 }

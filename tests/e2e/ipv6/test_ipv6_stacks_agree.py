@@ -138,3 +138,35 @@ def test_turning_ecn_off_in_both_families_keeps_the_programs_priority(lab, stack
         print(*(end.getsockopt(*option) >> 5 for option in options))""", priority=5),
                                 host={"stack": stack, "ipv6": True}))
     assert output.text(0) == "5 5\n"
+
+
+# Each port has three sockets. Prints whom the flows went to, by what those of one group have in common.
+SHARERS = """
+    import itertools, select, socket as s
+    kinds = itertools.product([s.AF_INET, s.AF_INET6], [b"", b"lo"])
+    trios = itertools.product(kinds, repeat=3)
+    ways = [(s.SOCK_STREAM, "::ffff:0.0.0.0", how) for how in ("plain", "listens backwards")] + [
+        (s.SOCK_DGRAM, "::ffff:127.0.0.1", how) for how in ("plain", "first connects", "last has no share")]
+    for port, (trio, (kind, address, how)) in enumerate(itertools.product(trios, ways), 1000):
+        doors = [s.socket(family, kind) for family, _ in trio]
+        for door, (family, device) in zip(doors, trio):
+            door.setsockopt(s.SOL_SOCKET, s.SO_REUSEADDR, 1)
+            door.setsockopt(s.SOL_SOCKET, s.SO_REUSEPORT, how != "last has no share" or door != doors[2])
+            door.setsockopt(s.SOL_SOCKET, s.SO_BINDTODEVICE, device)
+            door.bind((address[7 * (family == s.AF_INET):], port))
+        if how == "first connects":
+            doors[0].connect((address[7 * (trio[0][0] == s.AF_INET):], 9))
+        for door in doors[::1 if how == "plain" else -1] if kind == s.SOCK_STREAM else []:
+            door.listen(9)
+        for end in (ends := [s.socket(s.AF_INET, kind) for _ in range(4)]):
+            end.connect(("127.0.0.1", port))
+            end.send(b"x")
+        print(trio, kind, how, {trio[doors.index(door)] for door in select.select(doors, [], [])[0]})
+        for end in doors + ends:
+            end.close()"""
+
+
+def test_sockets_that_share_a_port_get_the_same_flows_on_both_stacks(lab):
+    model, linux = (lab.run(experiment(python(0, SHARERS), host={"stack": stack, "ipv6": True})).text(0)
+                    for stack in ("model", "linux"))
+    assert model.splitlines() == linux.splitlines() and model.count("\n") == 320
