@@ -187,7 +187,7 @@ struct QueryPair : Record {
   uint32_t pair;
 };
 
-// Its counts begin anew.
+// At a crash and at the restart. Its counts begin anew, and the packets of SentInside pass at once.
 struct ResetPort : Record {
   static constexpr Kind kKind = Kind::kResetPort;
 };

@@ -176,7 +176,7 @@ void Egress::start_all() {
   context_.timers.cancel(held_timer_);
   last_ready_ = kTimeZero;
   paused_ = paused;
-  free_at_ = free_at;
+  free_at_ = number_ < Sender::kInside ? free_at : kTimeZero;  // a packet on the cable goes on
 }
 
 bool Egress::is_later(const Held& first, const Held& second) {

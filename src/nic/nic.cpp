@@ -87,6 +87,7 @@ void Nic::set_relay(Relay& relay) {
 }
 
 void Nic::pass_inside(uint32_t index, VirtualTime last_bit) {
+  if (relayed_[index].discarded != 0) return void(--relayed_[index].discarded);
   inside_->carry(relayed_[index].inside.pop_front(), std::max(last_bit, context_.now()));
 }
 
@@ -134,6 +135,10 @@ void Nic::mute(bool is_mute) {
 }
 
 void Nic::discard_waiting() {
+  for (Relayed& relayed : std::span(relayed_, relay_ ? kHostNicsMax : 0)) {
+    for (; !relayed.inside.empty(); ++relayed.discarded)
+      inside_->carry(relayed.inside.pop_front(), context_.now());
+  }
   first_.start_all();
   for (Egress* egress : further_)
     if (egress) egress->start_all();

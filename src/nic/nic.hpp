@@ -148,7 +148,8 @@ class Nic {
 
   struct Relayed {
     PacketTotals left;
-    Ring<Outbound> inside;  // that wait for their turns
+    Ring<Outbound> inside;   // that wait for their turns
+    uint32_t discarded = 0;  // before those, of which the relay has yet to tell
   };
 
   Egress& further_egress(uint32_t number);

@@ -163,6 +163,7 @@ class alignas(64) Nic final : public Services {
   uint64_t bytes_to_bridge_bus(Rate rate) const;
   void count_sent_inside(uint32_t ip_bytes);
   [[gnu::noinline]] void serve_sockets_inside();
+  void discard_sent_inside();
   void push_back_inside();
 
   // nic_transport.cpp

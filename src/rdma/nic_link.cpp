@@ -246,6 +246,13 @@ void Nic::serve_sockets_inside() {
   push_back_inside();
 }
 
+// Each still gets its answer, but takes no more time.
+void Nic::discard_sent_inside() {
+  std::ranges::fill(unsent_inside_, 0);
+  lanes_[kInnerLane].socket_bytes = 0;
+  if (!inside_) inside_until_ = now_;
+}
+
 // Sockets that have the rate to themselves owe at most their largest packet, and so are never paused.
 void Nic::push_back_inside() {
   const uint64_t enough = bytes_to_bridge_bus(bus_.common.internal_rate);

@@ -53,6 +53,7 @@ void Nic::obey(VirtualTime time, Command& command) {
       break;
     case Kind::kResetPort:
       counts_ = {};
+      discard_sent_inside();
       break;
     case Kind::kSetShared:
       shared_[command.as<SetShared>().shared].limit = command.as<SetShared>().limit;

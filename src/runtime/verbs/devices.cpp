@@ -61,7 +61,10 @@ class Devices final : public Rdma, private nic::Relay {
     }
   }
 
-  void wipe() override { connections.wipe(); }
+  void wipe() override {
+    connections.wipe();
+    reset_counts();
+  }
 
   void reset_counts() override {
     for (uint32_t device = 0; device < device_count(); ++device) command_in_order<rdma::ResetPort>(device);

@@ -355,3 +355,21 @@ def test_a_crash_discards_what_waits_between_a_hosts_own_nics(lab, host):
                           faults=fault(0, "crash", at="102ms", until="110ms")))
     assert output.text(0) == "80000\n" and output.summary["packets"]["sent"] >= 1
     slowlight("verify", output.path)
+
+
+@pytest.mark.parametrize("host", [{}, {"rdma": {}}], ids=["plain", "rdma"])
+def test_a_second_life_neither_reads_nor_awaits_what_the_first_sent_between_its_nics(lab, host):
+    send = """
+        import os, socket, time
+        port, sink = socket.socket(type=socket.SOCK_DGRAM), socket.socket(type=socket.SOCK_DGRAM)
+        port.bind(("h0", 0))
+        sink.bind(("240.8.0.1", 9))
+        sizes = [1] if os.path.exists("lived") else [60000] * 3
+        open("lived", "w")
+        start = time.monotonic()
+        for size in sizes:
+            port.sendto(bytes(size), sink.getsockname())
+        print(len(sink.recv(60000)), time.monotonic() - start < 0.001)"""
+    output = lab.run(pair(python(0, send), host={"nics": 2, "internal_rate": "1Mbps", **host},
+                          faults=fault(0, "crash", at="100ms", until="101ms")))
+    assert output.text(0) == "1 True\n"
