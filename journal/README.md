@@ -208,6 +208,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [The speed of 0.1.0, run by run](speed-of-0.1.0.md)
 - [Planning jobs, and sizes whose strides differ](planning-jobs.md)
 - [Scaling figures of model 2 and of 0.1.0](scaling-of-model-2.md)
+- [Speed, as timed with models 7 to 16](speed-of-earlier-models.md)
 - [Other figures of earlier models](figures-of-earlier-models.md)
 - [Fidelity, as measured with earlier models](fidelity-of-earlier-models.md)
 - [How 0.1.0 scaled, run by run](scaling-of-0.1.0.md)

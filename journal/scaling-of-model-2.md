@@ -1,6 +1,6 @@
 # Scaling figures of model 2 and of 0.1.0
 
-All are older than model 3, which gave each host a process of its own by default. [The manual](../docs/scaling.md#figures) has the later ones.
+All are older than model 3, which gave each host a process of its own by default. [Another page](speed-of-earlier-models.md#many-workers) has the later ones.
 
 ## Splitting one machine
 
