@@ -210,7 +210,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Scaling figures of model 2 and of 0.1.0](scaling-of-model-2.md)
 - [Speed, as timed with models 7 to 16](speed-of-earlier-models.md)
 - [Other figures of earlier models](figures-of-earlier-models.md)
-- [Fidelity, as measured with earlier models](fidelity-of-earlier-models.md)
+- [Fidelity, as measured with earlier models](fidelity-of-earlier-models.md), and [with model 17](fidelity-of-model-17.md)
 - [How 0.1.0 scaled, run by run](scaling-of-0.1.0.md)
 
 ## The code

@@ -35,7 +35,7 @@ Theirs has an α for each priority and a far larger one for packets that hosts t
 
 ## Against ConWeave's simulator
 
-[The manual](../docs/peers.md#load-balancing-in-switches) has the result. At first our ConWeave had a mean slowdown of 7.93 at 80%, which was worse than ECMP's 5.80, where ns-3 has 2.97. It repeated 104,000 packets.
+[Another page](fidelity-of-model-17.md#conweave) has the result. At first our ConWeave had a mean slowdown of 7.93 at 80%, which was worse than ECMP's 5.80, where ns-3 has 2.97. It repeated 104,000 packets.
 
 | Tried | Mean | |
 |---|---|---|

@@ -18,6 +18,8 @@ The machines were virtual ones with 32 cores of an AMD EPYC (Zen 3, without prot
 
 Other pages have [every run, with its commit](speed-of-the-final-build.md), and say [where the time goes](time-on-32-cores.md).
 
+eRPC with its pacing took 20 core-seconds for each host and virtual second.
+
 ## Many workers
 
 The hot partition and the whole run of 65,536 hosts are of model 16. The launch of 512 workers and the gain of a causal window are of model 7, and the rest without a star of model 14.
