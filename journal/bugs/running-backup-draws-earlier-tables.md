@@ -5,4 +5,4 @@
 - **Cause:** a run has no `files.csv` before its end, and `Snapshot` copied every table that it found.
 - **Fix:** it copies only the tables that the recorded experiment has before its end.
 - **Test:** `test_the_backup_of_a_running_run_draws_no_table_of_an_earlier_one`
-- **What remains:** `running-backup-draws-earlier-series`. No setting tells whether a host logs a series, or whether a draft of the goodput has begun. The epochs tell the first, but a partial report would have to read them all. That was not tried.
+- **What remained:** [the hosts' series, and the draft of the goodput](running-backup-draws-earlier-series.md).

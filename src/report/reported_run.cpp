@@ -188,7 +188,7 @@ ReportedRun read_run(const Path& folder, std::optional<int64_t> flow) try {
   std::optional<Experiment> experiment = recorded_experiment(folder);
   std::optional<Snapshot> snapshot;
   if (run.summary.contains("packets") && run.summary["status"] == "running") {
-    snapshot.emplace(folder, experiment);
+    snapshot.emplace(folder, experiment, run.summary.at("virtual_ns").get<int64_t>());
   } else {
     verify::read_summary(folder);  // refuses a damaged one
   }

@@ -12,6 +12,7 @@
 #include "experiment/limits.hpp"
 #include "experiment/text.hpp"
 #include "report/greatest.hpp"
+#include "results/host_folders.hpp"
 #include "verify/result_list.hpp"
 
 namespace slowlight {

@@ -9,9 +9,6 @@
 
 namespace slowlight {
 
-// In a host's folder: what its programs log, and what its RDMA transport does.
-inline constexpr const char* kSeriesFiles[] = {"series.csv", "nic-series.csv"};
-
 // Adds `series`, with a figure for each name, and `series_warnings` about what could not be drawn.
 void add_series_figures(const Path& folder, const verify::Settings& settings, const nlohmann::json& summary,
                         nlohmann::json& figures);

@@ -3,11 +3,14 @@
 #include <zstd.h>
 
 #include <cstdlib>
+#include <set>
 
 #include "base/error.hpp"
+#include "cluster/store/ledger.hpp"
+#include "cluster/store/local_disk.hpp"
 #include "experiment/host_clocks.hpp"
-#include "report/series_figures.hpp"
 #include "results/fabric_tables.hpp"
+#include "results/host_folders.hpp"
 #include "results/jobs.hpp"
 #include "topology/topology.hpp"
 
@@ -42,6 +45,35 @@ std::vector<const char*> tables_of(const std::optional<Experiment>& run) {
   return names;
 }
 
+std::set<Path> series_in(const Path& run) {
+  std::set<Path> names;
+  if (!is_directory(run / "hosts")) return names;
+  for (const auto& host : fs::directory_iterator(run / "hosts")) {
+    for (const char* file : kSeriesFiles) {
+      if (is_regular_file(symlink_status(host.path() / file))) names.insert(host.path().filename() / file);
+    }
+  }
+  return names;
+}
+
+// Those of the series that no epoch has written by `end_ns`. None, if the epochs cannot tell. A sound
+// folder's are read only until each series has begun.
+std::set<Path> unwritten(std::set<Path> series, const Path& run, int64_t end_ns) try {
+  if (series.empty() || !is_directory(run / kLedgerFolder)) return {};
+  EpochDisk ledger(run / kLedgerFolder);
+  const std::optional<History> history = load_manifests(ledger);
+  if (!history) return {};
+  for (const Manifest& manifest : history->epochs) {
+    if (series.empty() || to_ns(manifest.end) > end_ns) break;
+    for (const FileOp& op : load_epoch(ledger, manifest).file_ops) {
+      if (const char* file = series_begun_by(op)) series.erase(fmt::format("h{}/{}", op.host, file));
+    }
+  }
+  return series;
+} catch (const Error&) {
+  return {};
+}
+
 }  // namespace
 
 Snapshot::Snapshot() {
@@ -50,12 +82,12 @@ Snapshot::Snapshot() {
   folder_ = name;
 }
 
-Snapshot::Snapshot(const Path& run, const std::optional<Experiment>& experiment) : Snapshot() {
+Snapshot::Snapshot(const Path& run, const std::optional<Experiment>& experiment, int64_t end_ns)
+    : Snapshot() {
   for (const char* name : tables_of(experiment)) copy_whole(run / name, folder_ / name);
-  if (!is_directory(run / "hosts")) return;
-  for (const auto& host : fs::directory_iterator(run / "hosts")) {
-    for (const char* file : kSeriesFiles)
-      copy_whole(host.path() / file, folder_ / "hosts" / host.path().filename() / file);
+  const std::set<Path> series = series_in(run), foreign = unwritten(series, run, end_ns);
+  for (const Path& name : series) {
+    if (!foreign.contains(name)) copy_whole(run / "hosts" / name, folder_ / "hosts" / name);
   }
 }
 

@@ -10,8 +10,9 @@ namespace slowlight {
 
 class Snapshot {
  public:
-  // The experiment, if it is known, tells which tables are the run's. Throws Error.
-  Snapshot(const Path& run, const std::optional<Experiment>& experiment);
+  // The experiment, if it is known, tells which tables are the run's, and the epochs up to `end_ns` which
+  // series are. Throws Error.
+  Snapshot(const Path& run, const std::optional<Experiment>& experiment, int64_t end_ns);
   Snapshot(const Snapshot&) = delete;
   ~Snapshot();
 

@@ -91,7 +91,8 @@ GoodputTable::GoodputTable(const OutputContext& context, ReportRules rules)
       settings_(context.experiment.measure),
       folder_(context.files.folder()),
       table_(context.files, kGoodputTableName, kGoodputHeader),
-      new_bytes_(context, rules) {
+      new_bytes_(context, rules),
+      draft_(context.files, kGoodputDraftName, kGoodputHeader) {
   for (const HostId host : settings_.goodput_hosts) {
     for (const LinkId link : context.topology.links_of(node_of(host)))
       lag_ = std::max(lag_, context.topology.link(link).rate.serialization(context.topology.mtu()));
@@ -135,17 +136,16 @@ void GoodputTable::write_draft_before(VirtualTime limit) {
   undrafted_.erase(undrafted_.begin(), later);
   drafted_before_ = limit;
   if (due.size(0) == 0) return;
-  if (!draft_) draft_.emplace(context_.files, kGoodputDraftName, kGoodputHeader);
   due.seal();
   NewBytes(context_, {}, NewBytes::kDraft).settle(due, [&](const GoodputSample& sample) {
-    add_to_row(*draft_, sample, kNever);
+    add_to_row(draft_, sample, kNever);
   });
-  write_row(*draft_, kNever);
-  draft_->flush();
+  write_row(draft_, kNever);
+  draft_.flush();
 }
 
 void GoodputTable::finish(VirtualTime end) {
-  if (draft_) context_.files.remove(kGoodputDraftName);
+  context_.files.remove(kGoodputDraftName);
   const auto write = [&](const GoodputSample& sample) { add_to_row(table_, sample, end); };
   take_intervals_before(awaits_reports_from_, write);
   DiskLists<GoodputSample> rest(1, folder_);

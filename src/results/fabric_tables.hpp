@@ -77,7 +77,7 @@ class GoodputTable : public Output {
   VirtualTime awaits_reports_from_ = kNever;
   std::vector<GoodputSample> undrafted_;  // samples and reports from `drafted_before_` on
   VirtualTime drafted_before_;
-  std::optional<TableFile> draft_;
+  TableFile draft_;  // from the start, so that a copy of the folder replaces an earlier run's
   std::optional<GoodputSample> row_;  // the samples so far of the next to be written
   std::optional<HostId> first_unknown_;
 };

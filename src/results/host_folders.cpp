@@ -124,6 +124,13 @@ void apply_file_ops(const Path& root, std::span<const FileOp> ops) {
   apply_below(files, "", ops);
 }
 
+const char* series_begun_by(const FileOp& op) {
+  const std::string& name = op.kind == FileOp::Kind::kRename ? op.data : op.path;
+  if (op.kind == FileOp::Kind::kRemove) return nullptr;
+  const auto* found = std::ranges::find(kSeriesFiles, name);
+  return found != std::end(kSeriesFiles) ? *found : nullptr;
+}
+
 HostFolders::HostFolders(DerivedFiles& files, size_t hosts) : files_(files), hosts_(hosts) {
   const Path root = files_.folder() / "hosts";
   if (!is_directory(symlink_status(root))) files_.remove("hosts");
@@ -231,7 +238,9 @@ void HostFolders::add_epoch(const CommittedEpoch& epoch) {
       continue;
     }
     Waiting& waiting = waiting_[host];
+    bool is_first = !begun_.contains(host);
     for (const FileOp& op : own) {
+      if (const char* series = series_begun_by(op)) is_first |= begun_series_.emplace(host, series).second;
       waiting.bytes += op.data.size();
       if (is_write(op) && !waiting.ops.empty() &&
           continues(waiting.ops.back(), waiting.ops.back().data.size(), op)) {
@@ -241,7 +250,7 @@ void HostFolders::add_epoch(const CommittedEpoch& epoch) {
         waiting.ops.push_back(op);
       }
     }
-    if (waiting.bytes > kWaitingBytesMax || !begun_.contains(host)) due.push_back(host);
+    if (waiting.bytes > kWaitingBytesMax || is_first) due.push_back(host);
   }
   apply(std::exchange(due, {}));
 

@@ -2,7 +2,8 @@
 //
 // Appending to a file costs as much as deriving fifty rows. So where thousands of hosts each write a little
 // in every epoch, they take turns, and a host's changes wait for up to 16 epochs. Its first do not wait:
-// folders can only be made one at a time, which would hold up the end of a short run.
+// folders can only be made one at a time, which would hold up the end of a short run. Nor does the start
+// of a series, so that a copy of the folder has all that its epochs name.
 #pragma once
 
 #include <map>
@@ -12,6 +13,12 @@
 #include "results/output.hpp"
 
 namespace slowlight {
+
+// In a host's folder: what its programs log, and what its RDMA transport does.
+inline constexpr const char* kSeriesFiles[] = {"series.csv", "nic-series.csv"};
+
+// Which of those it may bring about, or null.
+const char* series_begun_by(const FileOp& op);
 
 class HostFolders : public Output {
  public:
@@ -33,6 +40,7 @@ class HostFolders : public Output {
   size_t hosts_;
   std::map<HostId, Waiting> waiting_;
   std::set<HostId> begun_;
+  std::set<std::pair<HostId, std::string_view>> begun_series_;
   HostId next_ = 0;  // in turn
 };
 

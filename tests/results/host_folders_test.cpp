@@ -52,6 +52,20 @@ TEST_F(HostFoldersTest, many_hosts_take_turns_and_none_waits_long) {
   for (size_t host = 0; host < 600; ++host) EXPECT_EQ(bytes_of(host), 7);
 }
 
+TEST_F(HostFoldersTest, a_new_series_does_not_wait_for_its_turn) {
+  constexpr size_t kHosts = 700;
+  DerivedFiles files(root_.path());
+  HostFolders folders(files, kHosts);
+  for (const char* name : {"log", "nic-series.csv"}) {
+    Segment records;
+    for (size_t host = 0; host < kHosts; ++host)
+      records.file_ops.push_back({HostId(host), kAppend, name, 0, "x"});
+    folders.add_epoch({0, records, {}});
+  }
+  for (size_t host = 0; host < kHosts; ++host)
+    EXPECT_TRUE(exists(root_ / fmt::format("hosts/h{}/nic-series.csv", host)));
+}
+
 TEST_F(HostFoldersTest, as_in_earlier_models_a_file_that_is_cut_to_nothing_goes) {
   apply({{1, kAppend, "a/b", 0, "x"},
          {1, kResize, "a/b", 0},

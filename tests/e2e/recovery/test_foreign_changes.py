@@ -3,6 +3,7 @@ import os
 import shutil
 
 from harness import PATIENCE_S, experiment, fat_tree, program, slowlight, wait_until
+from report_data import data_of_report
 
 
 def test_the_users_notes_on_a_crash_are_set_aside(lab):
@@ -66,6 +67,23 @@ def test_the_backup_of_a_running_run_draws_no_table_of_an_earlier_one(lab):
     later.process.wait()
     shutil.copytree(later.path, backup.path, ignore=shutil.ignore_patterns(".state"), dirs_exist_ok=True)
     assert drawn(backup) == drawn(later)
+
+
+def test_nor_any_series_or_draft_of_an_earlier_one(lab):
+    def logging(name):
+        return ("sh", "-c", f"echo 1000000001000,{name},7 >rows; mv rows series.csv; sleep 1000")
+
+    backup = lab.run(experiment(program("all", *logging("earlier")), stop="1s"))
+    (backup.path / "goodput-draft.csv").write_text("start_ns,src,dst,protocol,src_port,dst_port,bytes,gbps\n"
+                                                   "0,0,1,17,1,1,1000,8\n")
+    later = lab.start(experiment(program(1, *logging("later")), stop="1000s", dilation=1,
+                                 measure={"goodput": "all", "interval": "1ms"}), "--epoch", "50ms")
+    wait_until(lambda: (later.path / "summary.json").exists() and later.virtual_ns > 10_000_000)
+    later.process.kill()
+    later.process.wait()
+    shutil.copytree(later.path, backup.path, ignore=shutil.ignore_patterns(".state"), dirs_exist_ok=True)
+    figures = data_of_report(lab, backup.path)["groups"][0]["runs"][0]
+    assert [series["name"] for series in figures["series"]] == ["later"] and not figures.get("goodput")
 
 
 def test_verify_tells_of_second_copies_that_are_lost(lab):
