@@ -153,6 +153,12 @@ Bytes FileStore::answer(ByteView question) {
   // A pin that a guest asks for is committed with its epoch even if the launch made it, so that the manifests
   // say what the run read.
   const Pin& answer = pin(asked.kind, asked.path);
+  if (answer.link_target == (answer.kind == EntryKind::kLink ? kUnfollowedTarget : kStandInMark)) {
+    throw Error(
+        "a program used {}, of which the pack has only a stand-in, since none of its runs did. Put the true "
+        "one there.",
+        pinner_.real_path(answer.path).string());
+  }
   if (!asked_.contains(&answer)) {
     close_results_like(answer);
     asked_.insert(&answer);

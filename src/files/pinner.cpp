@@ -30,6 +30,13 @@ std::string_view withheld_mark(bool is_users) {
               real.string());
 }
 
+[[noreturn]] void refuse_unlisted(const Path& real) {
+  throw Error(
+      "{} is not on this machine, and the stored run lacks some of its names. If programs must miss those, "
+      "list it under `hide`, and its wanted files under `show`.",
+      real.string());
+}
+
 std::map<std::string, Pin> by_path(const Pins& pins, FileQuestion question) {
   std::map<std::string, Pin> found;
   for (const Pin& pin : pins) {
@@ -156,9 +163,14 @@ Pin Pinner::look_at(const std::string& path) const {
   const uint32_t mode = visibility_.private_mode(real, status);
   pin.link_target = mode != 0 ? fmt::format("{}{:o}", kPrivateMark, mode) : original.link_target;
   if (pin.kind == EntryKind::kFolder) return pin;
+  if (visibility_.is_data(real) && stand_ins().lacks_entry(real, status)) pin.link_target = kStandInMark;
   pin.size = status.st_size;
   if (keeps_its_time(path)) pin.modified_s = status.st_mtime;
   return pin;
+}
+
+const StandIns& Pinner::stand_ins() const {
+  return stand_ins_ ? *stand_ins_ : stand_ins_.emplace(visibility_.pack());
 }
 
 void Pinner::require_hidden_at_launch(const std::string& path, const Path& real) const {
@@ -218,6 +230,7 @@ const Pin& Pinner::content(const std::string& path) {
   } else {
     return remember(pin);
   }
+  if (visibility_.is_data(real) && stand_ins().lacks_content(real, bytes)) pin.link_target = kStandInMark;
   note_fresh(real);
   pin.size = bytes.size();
   pin.blob = blobs_.put(bytes, mode_for_copy(pin), originals_.blobs());
@@ -294,9 +307,12 @@ Pinner::Listing Pinner::list(const Path& path) const {
   const bool is_passage = visibility_.is_passage(folder);
   const Originals::Names& found = originals_.names(folder);
   const auto require_unchanged = [&] {
-    if (!earlier_.empty() && !originals_.entry(folder).exists()) refuse_unstored(folder);
     if (found.change != Change::kNone) Originals::refuse(folder, {.change = found.change});
   };
+  if (!earlier_.empty() && !originals_.entry(folder).exists()) {
+    if (!is_passage) refuse_unstored(folder);
+    if (visibility_.may_hold_neighbours(folder)) refuse_unlisted(folder);
+  }
   if (!is_passage) require_unchanged();
   std::set<std::string> all = visibility_.offered_in(folder);
   all.insert(found.names.begin(), found.names.end());

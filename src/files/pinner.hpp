@@ -11,6 +11,7 @@
 #include "files/blob_folder.hpp"
 #include "files/originals.hpp"
 #include "files/pin.hpp"
+#include "files/stand_ins.hpp"
 #include "files/visibility.hpp"
 
 namespace slowlight {
@@ -75,6 +76,7 @@ class Pinner {
   const Pin* known_entry(const std::string& path) const;
   Pin look_up(const std::string& path);
   Pin look_at(const std::string& path) const;
+  const StandIns& stand_ins() const;
 
   struct Listing {
     Bytes bytes;
@@ -117,6 +119,7 @@ class Pinner {
   std::map<std::string, Pin> contents_;
   std::map<std::pair<FileQuestion, std::string>, Pin> reserve_;
   Visibility visibility_;  // reads the three above
+  mutable std::optional<StandIns> stand_ins_;
   std::set<BlobId> pinned_blobs_;
   std::set<std::string> programs_;  // whose libraries are pinned
   Pins new_pins_;

@@ -18,7 +18,7 @@ inline constexpr const char* kReplayMarker = ".slowlight-replay";
 // Marks a folder that `report` made for its figures, likewise.
 inline constexpr const char* kFiguresMarker = ".slowlight-figures";
 
-// Marks a pack, likewise.
+// Marks a pack, likewise, and names its stand-ins.
 inline constexpr const char* kPackMarker = ".slowlight-pack";
 
 // Keeps a pack's empty folder in git. Guests do not see it.

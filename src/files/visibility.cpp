@@ -240,11 +240,11 @@ bool Visibility::is_data(const Path& path) const {
   return is_within(path, experiment_folder_) || (!is_software(path) && !is_within_any(path, installed_));
 }
 
-bool Visibility::lies_in_pack() const {
+Path Visibility::pack() const {
   for (Path above = experiment_folder_; above.has_filename(); above = above.parent_path()) {
-    if (holds(above, kPackMarker)) return true;
+    if (holds(above, kPackMarker)) return above;
   }
-  return false;
+  return {};
 }
 
 bool Visibility::is_users(const Path& path, mode_t mode) const {
@@ -252,7 +252,7 @@ bool Visibility::is_users(const Path& path, mode_t mode) const {
   const auto is_around = [&](const Path& part) { return is_within(path, part.parent_path()); };
   if (is_within(path, experiment_folder_)) return true;
   // Its author's runs missed that path, and what its reader keeps private is no part of it.
-  if ((mode & S_IROTH) == 0 && lies_in_pack()) return false;
+  if ((mode & S_IROTH) == 0 && !pack().empty()) return false;
   return (is_data(path) || (mode & S_IROTH) == 0) && folder.has_filename() && !is_private(folder) &&
          !is_within(path, "/etc") && !is_within(path, "/run") && !is_machines_state(path) &&
          std::ranges::none_of(installed_, is_around);

@@ -108,6 +108,9 @@ class Visibility {
   // Lets guests through the private folders, such as /tmp, that lie on the way to `path`.
   void add_anchor(const Path& path);
 
+  // The pack in which the experiment lies. Empty if none.
+  Path pack() const;
+
   const std::vector<Path>& installed() const { return installed_; }
   const Path& experiment_folder() const { return experiment_folder_; }
 
@@ -129,7 +132,6 @@ class Visibility {
   bool is_workers(const Path& folder) const;
   bool is_state(const Path& path, const struct stat& status) const;
   bool is_passing(const Path& path) const;
-  bool lies_in_pack() const;
   bool is_covered(const Path& path, bool counts_arguments) const;
   bool is_secret(const Path& path, const struct stat& status) const;
   bool is_secret_file(const Path& path) const;

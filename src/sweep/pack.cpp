@@ -28,10 +28,13 @@ class Pack {
     };
     for (Run& run : runs_) files_[run.folder].rename_in(run.settings);
     std::vector<Path> homes;
+    std::string stand_ins;
     for (PackedFiles& files : files_) {
       const Path root = root_of(homes.size()), within = files.write(output / root);
       homes.push_back(within.empty() ? root : root / within);
+      stand_ins += files.list_stand_ins(output, homes.back());
     }
+    replace_file(output / kPackMarker, stand_ins);
     std::string table = read_file(sweep_ / kSweepTable);
     for (size_t row = 0; Run & run : runs_) {
       run.settings.entry("folder").text = "../.." / homes[run.folder];

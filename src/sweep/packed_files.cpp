@@ -5,6 +5,7 @@
 #include "experiment/input_files.hpp"
 #include "files/paths.hpp"
 #include "files/secrets.hpp"
+#include "files/stand_ins.hpp"
 #include "files/visibility.hpp"
 
 namespace slowlight {
@@ -37,11 +38,6 @@ constexpr const char* kShelves[] = {"/usr/local/src", "/usr/local/share", "/usr/
                                     "/usr/src",       "/usr/share",       "/opt"};
 
 constexpr int kPackedLinksMax = 40;
-
-// Of a link that runs only listed.
-constexpr std::string_view kUnfollowedTarget = "no-run-followed-this-link";
-
-constexpr std::string_view kStandInText = "No run read this file, so only its size was packed.\n";
 
 // With each program and the links to it, since the settings need even one that never started. They need no
 // interpreter that was only put on the PATH.
@@ -184,6 +180,20 @@ Path PackedFiles::write(const Path& root) {
     if (files_.contains(path)) permissions(place_of(path), static_cast<fs::perms>(mode));
   }
   return home;
+}
+
+std::string PackedFiles::list_stand_ins(const Path& pack, const Path& home) const {
+  std::string lines;
+  for (const auto& [path, file] : files_) {
+    const Path place = (home / path).lexically_normal();
+    const bool is_folder = file.pin.kind == EntryKind::kFolder;
+    if (file.known >= Known::kText || file.pin.kind == EntryKind::kLink ||
+        (is_folder && (listed_.contains(path) || !exists(pack / place / kEmptyFolderMarker))))
+      continue;
+    lines += StandIns::line_for(
+        place, is_folder || file.known == Known::kName ? StandIns::Kept::kName : StandIns::Kept::kSize);
+  }
+  return lines;
 }
 
 void PackedFiles::refuse_paths_in(std::string_view text, const Path& file) const {
@@ -355,6 +365,7 @@ void PackedFiles::add_listed(const StoredInputs& run, const Pin& listing) {
   if (!belongs(run, listing) || Visibility::is_private(folder)) return;
   const Path copy = run.blob_folder / listing.blob.name().data();
   const Bytes names = bytes_of({.copy = copy, .pin = listing});
+  listed_.insert(packed_name(folder));
   const bool is_shown = is_within(folder, folder_) || is_within_any(folder, run.inputs.experiment.show);
   contract::for_each_listed(names, [&](EntryKind kind, ByteView name) {
     if (is_within(folder_, folder / name)) return;

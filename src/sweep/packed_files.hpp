@@ -24,6 +24,9 @@ class PackedFiles {
   // Returns where the experiment's folder lies within `root`.
   Path write(const Path& root);
 
+  // For the pack's marker. `home` is where the experiment's folder lies within `pack`.
+  std::string list_stand_ins(const Path& pack, const Path& home) const;
+
   // `text` is of `file`. Within a longer word, a path may mean anything.
   void refuse_paths_in(std::string_view text, const Path& file) const;
 
@@ -76,6 +79,7 @@ class PackedFiles {
   std::set<Path> ways_down_;   // the folder and those above it, as far as settings or guests name them
   std::vector<Path> used_;     // by the guests of the run that is being added, by these absolute paths
   std::map<Path, File> files_;
+  std::set<Path> listed_;                 // of those, by guests
   std::map<Path, mode_t> private_modes_;  // of those, as guests saw them
   std::map<Path, File> texts_;            // by the names that settings give them
 };

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import SLOWLIGHT, program, slowlight
+from harness import SLOWLIGHT, Output, program, slowlight
 from projects import ONE, needs_root, project, put, rows
 
 FLOWS = "\ufeffsrc,dst,bytes,start_ns\r\n0,1,1000,0\r\n"
@@ -240,3 +240,25 @@ def test_so_do_the_names_beside_a_python_script(lab, folder):
     assert_a_clone_runs_alike(lab, project(lab.path / "project", "", files=files,
                                            programs=[program(0, "/usr/bin/python3", f"../{folder}/main.py")]))
     assert (lab.path / "again/seed=1/hosts/h0/stdout").read_text() == "2\n"
+
+
+@pytest.mark.parametrize("use, name", [("cat", "listed"), ("test -s", "listed"), ("cat", "tested"),
+                                       ("ls", "folder"), ("cat", "link")])
+def test_other_settings_take_no_stand_in_for_the_file(lab, use, name):
+    file = project(lab.path / "project", "echo *; test -s tested; $1 $2", "{use}", "{file}",
+                   vars={"use": ":", "file": name},
+                   files={"exp/listed": "1", "exp/tested": "2", "exp/folder/a": "3"})
+    (file.parent / "link").symlink_to("listed")
+    assert_a_clone_runs_alike(lab, file)
+    slowlight("sweep", "pack", "-o", "other", "--set", f"vars.use={use}", *ONE, cwd=lab.path, status=1)
+    reason = Output(lab.path / "other/seed=1").summary["reason"]
+    assert f"/{name}, of which the pack has only a stand-in" in reason
+
+
+def test_the_true_file_may_take_a_stand_ins_place(lab):
+    file = project(lab.path / "project", "echo * >&2; test -s b; $1 a b", "{use}", vars={"use": ":"},
+                   files={"exp/a": "1", "exp/b": "2"})
+    assert_a_clone_runs_alike(lab, file)
+    put(lab.path / "pack/files", {"a": "1", "b": "2"})
+    slowlight("sweep", "pack", "-o", "other", "--set", "vars.use=cat", *ONE, cwd=lab.path, status=1)
+    assert Output(lab.path / "other/seed=1").text(0) == "12"
