@@ -147,6 +147,11 @@ std::optional<bool> Survey::had(const Path& path) const {
   return has_name(path);
 }
 
+std::optional<size_t> Survey::count_names(const Path& folder) const {
+  const auto names = seen_.names.find(key_of(folder.native()));
+  return names != seen_.names.end() ? std::optional(names->second.size()) : std::nullopt;
+}
+
 bool Survey::has_same_content(const Path& file, const struct stat& status) const {
   const auto known = contents_.find(key_of(file.native()));
   return known && (S_ISREG(status.st_mode) || S_ISLNK(status.st_mode)) && hash_of_entry(file) == known;

@@ -86,6 +86,7 @@ class Survey {
 
   // Nothing if the launch did not look.
   std::optional<bool> had(const Path& path) const;
+  std::optional<size_t> count_names(const Path& folder) const;
 
   // Given what was just found there.
   Change change_of(const Path& path, const struct stat& status) const;

@@ -30,10 +30,10 @@ TEST(StoredInputs, what_an_earlier_model_read_from_above_its_folder_is_in_the_wo
   stored.inputs.policy.experiment_folder = "/project/exp";
   for (const char* path : {"/project/exp/state", "/project/exp2"})
     stored.pins.push_back({.path = path, .kind = EntryKind::kFile});
-  EXPECT_EQ(stored.pins_under(stored.inputs.policy, machine), stored.pins);
+  EXPECT_EQ(stored.pins_under(stored.inputs.policy, machine, false), stored.pins);
 
   stored.inputs.model = 5;
-  EXPECT_THAT(stored.pins_under(stored.inputs.policy, machine),
+  EXPECT_THAT(stored.pins_under(stored.inputs.policy, machine, false),
               testing::ElementsAre(Pin{.path = "/experiment/state", .kind = EntryKind::kFile}, stored.pins[0],
                                    stored.pins[1]));
 }

@@ -182,8 +182,8 @@ std::unique_ptr<FileStore> LoadedExperiment::open_files(
   for (const std::string& file : unstored) tell(file);
   const auto machine =
       originals ? originals : std::make_shared<Originals>(blob_folder, Survey(policy.launch_ns));
-  auto files =
-      std::make_unique<FileStore>(policy, blob_folder, stored->pins_under(policy, *machine), machine);
+  auto files = std::make_unique<FileStore>(policy, blob_folder, stored->pins_under(policy, *machine, repeats),
+                                           machine);
   files->on_fresh(std::move(tell));
   files->take_over(stored->blob_folder, stored->survey());
   if (!originals) machine->end_launch();
@@ -312,6 +312,7 @@ LoadedExperiment ExperimentSource::resolved(const std::vector<std::string>& over
                                             InputFiles& machine) const {
   LoadedExperiment loaded{.answers = included_, .stored = stored_, .launch_ns = launch_ns_, .files = files()};
   loaded.experiment = resolve(text_, overrides, machine, loaded);
+  loaded.repeats = stored_ && overrides.empty() && text_ == stored_->inputs.description;
   if (stored_ && loaded.experiment.folder != stored_->inputs.experiment.folder) loaded.stored.reset();
   if (loaded.stored && !stored_->has_texts && !loaded.unstored.empty()) compare_texts(machine, loaded);
   return loaded;

@@ -24,6 +24,7 @@ struct LoadedExperiment {
   int64_t launch_ns = 0;                              // CLOCK_REALTIME
   std::vector<Path> files;                            // see ExperimentSource::files()
   std::map<std::string, Path> stored_texts;           // by question: the file of a stored run that gave it
+  bool repeats = true;                                // the settings of the run that it stands for
 
   // The files from which the texts among the answers came; and those with the experiment's own, and its
   // folder. What is made of them is for their readers alone.

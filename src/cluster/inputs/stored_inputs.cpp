@@ -26,6 +26,9 @@ constexpr size_t kAnswersInRecordBytesMax = 256 << 20;
 // Its text names a file of the ledger that `verify` demands.
 constexpr const char* kStoredBesidePinName = "stored beside";
 
+// It ends the mark of a listing that passes over names, also in the runs that have taken that over.
+constexpr std::string_view kGapMark = " as an earlier release listed it";
+
 constexpr int kStoredLinksMax = 40;
 
 // Those that the resolved experiment itself tells, whichever release stored it.
@@ -95,6 +98,19 @@ Pins with_working_names(const Pins& pins, const std::string& folder) {
   }
   all.insert(all.end(), pins.begin(), pins.end());  // of two, the later holds
   return all;
+}
+
+bool has_gap(const Pin& pin) { return is_listing(pin) && pin.link_target.ends_with(kGapMark); }
+
+// Up to model 14, a passage's listing held only what was shown. Its launch may have noted how many names it
+// had.
+bool passes_over_names(const Pin& listing, const Path& folder, const Visibility& visibility,
+                       const Survey& seen, const BlobFolder& blobs) {
+  if (!visibility.may_hold_neighbours(folder)) return false;
+  const std::optional<size_t> count = seen.count_names(folder);
+  if (!count || is_withheld(listing)) return is_withheld(listing);
+  const Bytes names = blobs.read(listing.blob).value_or("");
+  return *count > std::ranges::count(names, '\0') + size_t{seen.has_name(folder / "__pycache__")};
 }
 
 }  // namespace
@@ -227,7 +243,7 @@ std::shared_ptr<StoredInputs> StoredInputs::of(const Path& folder, const History
   return stored;
 }
 
-Pins StoredInputs::pins_under(const FilePolicy& policy, Originals& machine) const {
+Pins StoredInputs::pins_under(const FilePolicy& policy, Originals& machine, bool repeats) const {
   const FilePolicy& old = inputs.policy;
   const Path folder = policy.experiment_folder;
   Pins held = inputs.model > 5 ? pins : with_working_names(pins, old.experiment_folder);
@@ -244,6 +260,12 @@ Pins StoredInputs::pins_under(const FilePolicy& policy, Originals& machine) cons
     return entries.contains(path) ? &entries.at(path) : nullptr;
   };
   const Visibility before(old, machine, pinned), now(policy, machine, pinned);
+  const Survey seen = inputs.model != kModel ? survey() : Survey(0);
+  for (Pin& pin : held) {
+    if (inputs.model != kModel && is_listing(pin) && !has_gap(pin) &&
+        passes_over_names(pin, real_path(pin, folder), before, seen, BlobFolder(blob_folder)))
+      pin.link_target += kGapMark;
+  }
   const Visibility::Given given = now.given_since(before);
   const std::vector<Path>&opened = given.opened, &named = given.named;
   std::vector<Path> places = before.places();
@@ -265,7 +287,7 @@ Pins StoredInputs::pins_under(const FilePolicy& policy, Originals& machine) cons
   const auto is_hidden_otherwise = [&](const Pin& pin, const Path& real) {
     if (is_note(pin) || real.lexically_normal() != real) return false;
     return before.must_be_missed(real) != now.must_be_missed(real) ||
-           (is_listing(pin) &&
+           (is_listing(pin) && !has_gap(pin) &&
             (before.is_under_hide(real) != now.is_under_hide(real) && !now.is_asked_for(real))) ||
            (is_listing(pin) && std::ranges::count(places, real, &Path::parent_path) > 0);
   };
@@ -273,7 +295,7 @@ Pins StoredInputs::pins_under(const FilePolicy& policy, Originals& machine) cons
     if (pin.size == contract::kStandInSize) return pin.link_target.starts_with('/');  // up to model 5
     const bool is_working = is_within(pin.path, kWorkingFolder);
     const Path real = real_path(pin, folder);
-    if (is_hidden_otherwise(pin, real)) return true;
+    if (is_hidden_otherwise(pin, real) || (has_gap(pin) && !repeats && !now.is_under_hide(real))) return true;
     if (pin.question == FileQuestion::kEntry) {
       const bool is_opened = is_within_any(real, opened) || leads_to_any(real, opened);
       return pin.kind == EntryKind::kMissing &&

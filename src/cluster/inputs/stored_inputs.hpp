@@ -57,8 +57,9 @@ struct StoredInputs {
   static std::shared_ptr<const StoredInputs> in(const Path& folder, bool is_resolved);
   static std::shared_ptr<StoredInputs> of(const Path& folder, const History& history);
 
-  // Its pins, less those about what `policy` now hides or brings into sight.
-  Pins pins_under(const FilePolicy& policy, Originals& machine) const;
+  // Its pins, less those about what `policy` now hides or brings into sight. An earlier release's listing
+  // that passed over names serves only a run that `repeats` this one's settings.
+  Pins pins_under(const FilePolicy& policy, Originals& machine, bool repeats) const;
 
   // Where `path` led, by its pins. `links` gets those on the way.
   Path follow(Path path, Pins& links) const;

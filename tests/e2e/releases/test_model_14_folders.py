@@ -1,7 +1,10 @@
 """Folders that the release of model 14 wrote. model_14/make.sh says what each holds."""
+import subprocess
+
 import pytest
 
-from harness import slowlight
+from harness import PATIENCE_S, SLOWLIGHT, Output, slowlight
+from projects import ONE, needs_root, put, run
 from stored_folders import MODEL, afresh_command, assert_readable, assert_rebuilt, contents, played, unpack
 
 
@@ -60,3 +63,30 @@ def test_a_job_does_not_take_a_complete_one_for_todays(old):
     output = old("sprayed").path
     refused = slowlight("run", output / "experiment.yaml", "-o", output, "--or-resume", status=2)
     assert "run by model 14" in refused.stderr
+
+
+@pytest.mark.parametrize("name", ["files", "folder"])
+def test_a_listing_that_passed_over_names_serves_only_the_same_settings(lab, name):
+    stored = unpack(lab, "model_14_listing")(name)
+    again = run(stored.path / "experiment.yaml", lab.path / "again")
+    assert again.text(0) == stored.text(0) == "shown\n"
+    for each in stored, again:
+        other = run(each.path / "experiment.yaml", f"{each.path}-other", "--set", "seed=2", status=1)
+        assert f"/mnt/{name} is not on this machine" in other.process.stderr
+    hiding = run(stored.path / "experiment.yaml", lab.path / "hiding", "--set", f"hide=[../{name}]")
+    assert hiding.text(0) == "shown\n"
+
+
+def test_one_that_was_whole_serves_any(lab):
+    stored = unpack(lab, "model_14_listing")("whole")
+    assert run(stored.path / "experiment.yaml", lab.path / "other", "--set", "seed=2").text(0) == "shown\n"
+
+
+@needs_root
+def test_other_settings_get_the_names_that_it_passed_over_from_the_project(lab):
+    stored = unpack(lab, "model_14_listing")("files")
+    put(lab.path / "mnt", {"files/shown": "", "files/other": ""})
+    subprocess.run(["unshare", "-m", "sh", "-c", 'mount --bind mnt /mnt && exec "$@"', "-", SLOWLIGHT, "run",
+                    stored.path / "experiment.yaml", "--set", "seed=2", "-o", "other", *map(str, ONE)],
+                   cwd=lab.path, check=True, timeout=PATIENCE_S)
+    assert Output(lab.path / "other").text(0) == "other\nshown\n"
