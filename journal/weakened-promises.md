@@ -47,7 +47,7 @@ Five more of the 33 were restored by f8b35277, and not checked again here: a sta
 | Flows get 0.5 to 1.5 times their fair share | Not kept among unequal NICs: the new known issue `rdma-laws-favour-faster-nics`. The manual has the figures again, and the script's `--timeout 10`. Its remedy of equal increases proved only partial. | Ran eight drawn patterns |
 | The NIC's `hpcc` has the guest's law | Changed for a gain: the guest shares better, and the NIC stays the published law. It passes those eight patterns. | Ran |
 | Two programs that must both play a class are refused | Restored, for two that name it, are bundled or are the same command. Two others may be a sender and a receiver, and fail the run only if both report a flow. | Ran two bundled ones; read |
-| Simple loops are skipped at any `call_cost` | Kept on the free CPU. On a counted one it is the new known issue `counted-cpu-skips-no-free-calls`. | Ran |
+| Simple loops are skipped at any `call_cost` | Kept, [also on a counted CPU](bugs/counted-cpu-skips-no-free-calls.md). | Ran |
 | Traces take at most 51% longer than in LogGOPSim | The wider bounds are of further schedules, and the manual now says which are `rdma`'s | Read |
 | `plan` predicts a job's time | Changed for a gain: the figure was too low, and is now called a least time | Test |
 | An aborted run's tables are whole | Changed for a gain: a UDP player's last cells are empty, where they were too low | Test |

@@ -178,7 +178,7 @@ static_assert(kPieceBytesMax < 1 << 28);
 // One for each real process, at kStateAddress.
 struct State {
   // Rises by one for each instruction that completes, and for each repetition of a string instruction (but
-  // see kBytesShift). The runtime sets it to minus a budget. The guest stops after the first backward jump,
+  // see kBytesShift). The runtime sets it to minus a budget. The guest stops after the first backward or
   // computed jump or call, return or repeated instruction that leaves it at 0 or more. That depends on the
   // program alone, never on pieces or the cache.
   int64_t count;

@@ -280,6 +280,12 @@ void Assembler::skip_four_bytes() {
   byte(fields(kWordDisplacement, 0, kRax));
 }
 
+// The first is taken for an index byte.
+void Assembler::skip_five_bytes() {
+  plain(kWideNop);
+  byte(fields(kWordDisplacement, 0, kRsp));
+}
+
 void Assembler::raise_invalid() { plain(kUd2); }
 void Assembler::raise_forbidden() { plain(kHlt); }
 void Assembler::return_to_caller() { plain(kRet); }

@@ -82,6 +82,7 @@ class Assembler {
   void pop(Register to);
   void nothing(uint32_t bytes = 1);  // up to 3
   void skip_four_bytes();            // which must follow, and can be jumped to
+  void skip_five_bytes();            // likewise
   void raise_invalid();
   void raise_forbidden();
 

@@ -39,6 +39,7 @@ class FragmentWriter {
     write_end();
     for (const auto& [jump, target] : forward_jumps_) code_.aim(jump, labels_.at(target));
     for (const Detour& detour : detours_) write_detour(detour);
+    for (const auto& [jump, call] : spent_calls_) write_spent_call(jump, *call);
     fragment_.code_end = code_.here();
     return std::move(fragment_);
   }
@@ -182,7 +183,7 @@ class FragmentWriter {
     code_.load(kRcx, slot::kAccessLead);
     code_.load_address(kRcx, {.base = kRcx, .index = kCount});
     if (!access.note) return stop_unless_negative(kRcx, Stop::kAccess, access.offset);
-    clear_rcx_if_negative(kRcx);
+    clear_rcx_if_negative(code_, kRcx);
     const Assembler::ShortJump goes_on = code_.jump_if_rcx_is_zero();
     code_.move(kRcx, kScratch);
     write_note(*access.note, goes_on);
@@ -219,15 +220,9 @@ class FragmentWriter {
     stop_unless_negative(kCount, Stop::kBudget, instruction.end());
   }
 
-  // For these three, the guest's rcx is in the scratch register.
-  void clear_rcx_if_negative(Register number) {
-    code_.rotate_right(kRcx, number, 48);
-    code_.complement(kRcx);
-    code_.move_low_word(kRcx, kRcx);
-  }
-
+  // For these two, the guest's rcx is in the scratch register.
   void stop_unless_negative(Register number, Stop why, int64_t offset) {
-    clear_rcx_if_negative(number);
+    clear_rcx_if_negative(code_, number);
     stop_unless_rcx_is_zero(why, offset);
   }
 
@@ -287,17 +282,13 @@ class FragmentWriter {
     out_of_loop_ = stubs.open_jump(Condition::kAlways);
   }
 
-  // Elsewhere only jrcxz can test the count without changing a flag.
   void jump(const Instruction& instruction) {
     if (const auto out_of_loop = std::exchange(out_of_loop_, std::nullopt)) {
       go_to(instruction.target, instruction.condition);
       return output_.stubs.aim(*out_of_loop, code_.here());
     }
     if (instruction.target > instruction.offset) return go_to(instruction.target, instruction.condition);
-    code_.move(kScratch, kRcx);
-    code_.rotate_right(kRcx, kCount, 32);
-    const Assembler::ShortJump is_spent = code_.jump_if_rcx_is_zero(Assembler::Width::k32);
-    code_.move(kRcx, kScratch);
+    const Assembler::ShortJump is_spent = write_budget_test(code_);
     go_to(instruction.target, instruction.condition);
     code_.land(is_spent);
     code_.move(kRcx, kScratch);
@@ -320,6 +311,15 @@ class FragmentWriter {
     code_.jump(is_step_ ? routines_.computed_step : lookups.computed_jump);
   }
 
+  void write_spent_call(Assembler::Jump jump, const Instruction& call) {
+    code_.aim(jump, code_.here());
+    code_.move(kRcx, kScratch);
+    straight_.load_address(kScratch, call.end());
+    straight_.mark(call, 1);
+    code_.push(kScratch);
+    routines_.write_stop(code_, Stop::kBudget, call.target);
+  }
+
   void call(const Instruction& instruction) {
     const bool is_computed = instruction.action == Action::kComputedCall;
     straight_.check_accesses(instruction);
@@ -331,6 +331,8 @@ class FragmentWriter {
     straight_.settle(1);
     if (const Place written = piece_.call_at(instruction.offset)) return code_.jump(written);
     fragment_.calls.push_back({instruction.offset, code_.here()});
+    if (!is_computed && instruction.target <= instruction.offset)
+      spent_calls_.emplace_back(jump_if_spent(code_), &instruction);
     straight_.load_address(kScratch, instruction.end());
     straight_.mark(instruction, 1);
     if (is_computed) {
@@ -381,6 +383,7 @@ class FragmentWriter {
   std::map<uint32_t, Place> labels_;  // 0 until it is written
   std::vector<std::pair<Assembler::Jump, uint32_t>> forward_jumps_;
   std::vector<Detour> detours_;
+  std::vector<std::pair<Assembler::Jump, const Instruction*>> spent_calls_;
   std::optional<Assembler::Jump> out_of_loop_;  // from test_budget_before() until its branch is written
 };
 

@@ -287,6 +287,27 @@ Routines write_routines(Output& output) { return RoutineWriter(output).write(); 
 
 void write_call_pad(Assembler& code) { code.store({kRsp}, kScratch); }
 
+void clear_rcx_if_negative(Assembler& code, Register number) {
+  code.rotate_right(kRcx, number, 48);
+  code.complement(kRcx);
+  code.move_low_word(kRcx, kRcx);
+}
+
+Assembler::ShortJump write_budget_test(Assembler& code) {
+  code.move(kScratch, kRcx);
+  code.rotate_right(kRcx, kCount, 32);
+  const Assembler::ShortJump is_spent = code.jump_if_rcx_is_zero(Width::k32);
+  code.move(kRcx, kScratch);
+  return is_spent;
+}
+
+Assembler::Jump jump_if_spent(Assembler& code) {
+  const Assembler::ShortJump is_spent = write_budget_test(code);
+  code.skip_five_bytes();
+  code.land(is_spent);
+  return code.open_jump(Condition::kAlways);
+}
+
 Lookups write_lookups(Output& output, const Routines& routines, translation::Piece piece, uint32_t bytes) {
   return RoutineWriter(output).write_for(piece, bytes, routines.elsewhere);
 }

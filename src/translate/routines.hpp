@@ -45,4 +45,11 @@ void write_call_pad(Assembler& code);  // four bytes
 // Where lookups arrive: a return's pad, and then the entry for the map.
 Place write_landing(Assembler& code);
 
+void clear_rcx_if_negative(Assembler& code, Register number);
+
+// Only jrcxz can test the count without changing a flag. These jump if the budget is spent, with the guest's
+// rcx in the scratch register. Until then they take no branch.
+Assembler::ShortJump write_budget_test(Assembler& code);
+Assembler::Jump jump_if_spent(Assembler& code);
+
 }  // namespace slowlight::translate

@@ -32,8 +32,9 @@ void note_signal(Event& event, const RealSignal& signal) {
 }
 
 bool minds_budget(const Instruction& instruction, uint64_t next) {
-  if (instruction.jumps_directly()) return next <= kGuestCode.offset + instruction.offset;
-  return instruction.transfers() && instruction.action != Action::kCall;
+  if (instruction.jumps_directly() || instruction.action == Action::kCall)
+    return next <= kGuestCode.offset + instruction.offset;
+  return instruction.transfers();
 }
 
 }  // namespace

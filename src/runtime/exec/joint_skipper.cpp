@@ -143,6 +143,7 @@ void JointSkipper::skip(std::span<JointSkipper* const> all) {
     one->thread_.idleness = CallMeter::kIdle;
     const int64_t rounds = (goal - one->position()) / one->period_;
     const VirtualTime due = one->position() + rounds * one->period_;
+    one->thread_.free_call_began += rounds * one->period_;
     run_in(*one->thread_.process->space, [one, rounds] { one->slopes_.advance(rounds); });
     &one->thread_ == current.thread ? void(own_due = due) : Cores::enqueue(one->thread_, due);
   }

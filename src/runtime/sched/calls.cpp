@@ -44,7 +44,10 @@ std::string_view name_of_call(uint64_t number) {
   return __builtin_expect(this_host().call_cost < kFruitlessCostMin, 0) != 0;
 }
 
-[[gnu::cold, gnu::noinline]] void pay_before_free_call() { pay_for_instructions(); }
+[[gnu::cold, gnu::noinline]] void pay_before_free_call() {
+  pay_for_instructions();
+  this_thread().free_call_began = now();
+}
 
 // Only keep_time_moving() needs it exactly, and until the thread has paid, now() may be a horizon.
 [[gnu::always_inline]] inline VirtualTime start_of_call() {
@@ -102,7 +105,7 @@ std::string_view name_of_call(uint64_t number) {
     this_host().stall.silent_slices = 0;
     return result;  // a write to a file, which is always free
   }
-  if (calls_are_nearly_free()) keep_time_moving(start, is_fruitless);
+  if (calls_are_nearly_free()) keep_time_moving(is_fruitless);
   return result;
 }
 
@@ -208,10 +211,10 @@ bool runs_plainly(const Thread& thread) {
 
 void charge_fruitless_call(Intent intent) {
   if (intent == Intent::kWaiting && is_timeless(this_thread())) end_timeless_calls(this_thread());
-  const VirtualTime start = start_of_call();
+  start_of_call();
   charge_call();
   note_fruitless_call(intent);
-  if (calls_are_nearly_free()) keep_time_moving(start, true);
+  if (calls_are_nearly_free()) keep_time_moving(true);
 }
 
 extern "C" [[gnu::hot, gnu::flatten]] void slowlight_handle_syscall(Thread& thread) {

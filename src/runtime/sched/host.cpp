@@ -77,8 +77,7 @@ void host_main(Port& port) {
     host.rdma->begin_activation();
   }
   if (port.config.cpu.runs_side_by_side()) host.cores = host.arena.create<Cores>(port.config.cpu.cores);
-  if (host.is_counted && port.config.skips_polling && !host.debugged && host.call_cost >= kFruitlessCostMin)
-    host.skipping.next_look = kTimeZero;
+  if (host.is_counted && port.config.skips_polling && !host.debugged) host.skipping.next_look = kTimeZero;
   if (port.config.has_waits) begin_starts();
   if (port.config.outages) host.faults = host.arena.create<HostFaults>(*port.config.outages);
   schedule_programs();

@@ -126,6 +126,7 @@ struct Thread : ThreadFrame, ListNode<RunQueueTag>, ListNode<SiblingsTag>, ListN
   uint64_t affinity = ~0ULL;
   JointSkipper* skipper = nullptr;
   const void* last_polled_queue = nullptr;
+  VirtualTime free_call_began;  // for keep_time_moving(); a skip moves it
 
   int tid;
   int memory_policy = 0;

@@ -135,14 +135,16 @@ bool is_call_on_socket(const Thread& thread) {
   host.port->polling.added += host.spin.added_until - from;
 }
 
-[[gnu::noinline]] void keep_time_moving(VirtualTime start, bool was_fruitless) {
+[[gnu::noinline]] void keep_time_moving(bool was_fruitless) {
   if (is_clock_held())
     return was_fruitless ? defer_cost_of_poll(this_thread()) : note_deferred_work(this_thread());
   Spin& spin = this_host().spin;
+  const VirtualTime start = this_thread().free_call_began;
   if (was_fruitless || start != spin.last_free_call) spin.free_calls = 0;
   spin.free_calls += spin.free_calls < kCallsPerInstantMax;
   const bool must_move = was_fruitless || spin.free_calls == kCallsPerInstantMax;
-  if (must_move && now() < start + kFruitlessCostMin) spend(start + kFruitlessCostMin - now());
+  if (must_move && now() < start + kFruitlessCostMin)
+    this_host().repeats.keep_note_across([&] { spend(start + kFruitlessCostMin - now()); });
   spin.last_free_call = now();
 }
 

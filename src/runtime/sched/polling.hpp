@@ -111,7 +111,7 @@ inline void note_useful_call() {
   end_spell_of_polling(host);
 }
 
-// At the end of a call that began at `start`, if host.call_cost is below kFruitlessCostMin.
-void keep_time_moving(VirtualTime start, bool was_fruitless);
+// At the end of a call, if host.call_cost is below kFruitlessCostMin.
+void keep_time_moving(bool was_fruitless);
 
 }  // namespace slowlight::runtime

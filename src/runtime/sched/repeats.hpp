@@ -69,6 +69,16 @@ class Repeats {
   void note(const contract::Registers& registers, long result, uint32_t arguments, const msghdr* header,
             const timespec* timeout);
 
+  // For a wait that ends a free call, after which a proof will still ask what that has noted. There is no
+  // calm then.
+  void keep_note_across(const auto& wait) {
+    const bool has_note = is_noted_ && count_ != 0;
+    const Call noted = has_note ? calls_[count_ - 1] : Call{};
+    wait();
+    count_ = is_noted_ = has_note;
+    if (has_note) calls_[0] = noted;
+  }
+
   // Null unless the call is one that was noted.
   const Call* find(const contract::Registers& registers) const {
     for (const Call* call = calls_; call != calls_ + count_; ++call) {

@@ -179,6 +179,30 @@ def test_random_spinning_threads_end_as_if_every_round_were_made(lab, seed):
     assert calls_made(spread) == calls_made(skipped) < calls_made(plain)
 
 
+@pytest.mark.parametrize("cores, call_cost", [(1, "0ps"), (2, "300ps"), (4, "0ps")])
+def test_threads_that_are_skipped_amid_a_free_call_still_pay_its_least_cost(lab, cores, call_cost):
+    build(lab, """pthread_t threads[3];
+        for (long i = 0; i < 3; ++i) pthread_create(threads + i, 0, wait_for, (void*)(400000 + 133333 * i));
+        for (long i = 0; i < 3; ++i) pthread_join(threads[i], (void**)&wide), printf("%ld ", wide);""",
+          functions="""static void* wait_for(void* time) {
+            const long fd = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0), start = ns(CLOCK_MONOTONIC);
+            long rounds = 0, byte;
+            while (recv(fd, &byte, 1, 0) < 0 && ns(CLOCK_MONOTONIC) < start + (long)time) ++rounds;
+            return (void*)(rounds << 32 | ns(CLOCK_MONOTONIC) - start); }""")
+    settings = experiment(program(0, "./poll"), host=COUNTED | {"cores": cores, "call_cost": call_cost})
+    plain, skipped = lab.run(settings, env=EVERY_ROUND), lab.run(settings)
+    assert skipped.text(0) == plain.text(0) and calls_made(skipped) < calls_made(plain) / 2
+    assert calls_made(lab.run(settings, "--local", 2)) == calls_made(skipped)
+
+
+def test_a_loop_of_only_pop_and_call_meets_its_signal(lab):
+    build(lab, """signal(SIGALRM, leave), memory.wide = ns(CLOCK_MONOTONIC), ualarm(1000, 0);
+        asm volatile("sub $256, %rsp; 1: pop %rax; call 1b");""",
+          functions="""#include <stdlib.h>
+          static void leave(int signal) { printf("%ld", ns(CLOCK_MONOTONIC) - memory.wide), exit(0); }""")
+    assert 1_000_000 < int(lab.run(experiment(program(0, "./poll"), host=COUNTED)).text(0)) < 1_005_000
+
+
 @pytest.mark.parametrize("cores", [1, 4])
 def test_idle_pollers_that_keep_statistics_cost_almost_nothing(lab, cores):
     functions = """static struct { long polls, cycles, padding[6]; } statistics[3];

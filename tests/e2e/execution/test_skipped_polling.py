@@ -189,7 +189,7 @@ def test_an_event_loop_that_sets_its_timer_in_every_round_waits_for_minutes(lab)
     ("recvmmsg(fd, &(struct mmsghdr){header}, 1, 0, &(struct timespec){0});", {}), ("seconds();", {}),
     ("struct mmsghdr all[64]; for (int i = 0; i < 64; ++i) all[i].header = header;"
      "recvmmsg(fd, all, 64, 0, 0);", {}),
-    ("if (__rdtsc() / 3e9 < 0.5) break;", {"cpu": "counted"})])
+    ("if (__rdtsc() / 3e9 < 0.5) break;", {"cpu": "counted"}), ("", {"cpu": "counted", "call_cost": 0})])
 def test_loops_of_every_listed_kind_are_skipped(lab, body, host):
     build(lab, EVENT_START + f"""for (start = ns(CLOCK_MONOTONIC); ns(CLOCK_MONOTONIC) - start < 1e9;) {{
             {body} }}""", functions=EVENT_HEAD)
