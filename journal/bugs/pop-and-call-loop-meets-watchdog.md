@@ -6,5 +6,5 @@
 - **Tried first:** Six instructions with a taken branch, which seemed to cost 6 to 11%.
 - **Why not only in such loops:** Whether code stops must follow from the one instruction, since single steps, fragments and whole files must stop alike.
 - **Test:** `test_a_loop_of_only_pop_and_call_meets_its_signal` in `tests/e2e/execution/test_counted_cpu.py`. The translator's differential test holds the new rule.
-- **Cost:** COST
+- **Cost:** On a crowded machine, the medians of 7 to 15 alternating runs rose by 4, 10 and 2% for a recursive `fib(40)`, and by 1 and 4% for Python's `json`. The best runs moved by −13 to +9%, so the noise is as large.
   A counted program may meet a signal, and a thread the end of its turn, a few instructions sooner.

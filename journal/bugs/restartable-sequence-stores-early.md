@@ -8,5 +8,4 @@
 - **Cost:** Each wait reads one more word of its thread.
 
 A thread that shares its core still runs its sequence at once, so its stores can be early by the sequence's length. Sharers act in turn at every access, and would abort each other for ever.
-That is `sequence-on-a-shared-core-stores-early`. One way was worked out and not built: let the thread wait, and put off each sharer that comes due until the sequence's last store.
-A sharer's reads of the clock would then slip at moments that no proof of its loop has seen, so skipping would no longer be exact.
+That [is open](sequence-on-a-shared-core-stores-early.md).

@@ -10,3 +10,4 @@
   layout only chooses which programs are refused. Lending the range while the runtime is not running would need it unmapped and mapped again at every call,
   and a call's pointer into the range would then mean two things. Only a runtime in a process of its own takes no address. The refusal is the same on every
   machine, and is one that Linux gives too where its own mappings lie.
+- **Test:** Its script, which is expected to fail.
