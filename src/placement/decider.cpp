@@ -70,7 +70,11 @@ struct Decider::Epoch {
   const EpochCosts& any() const { return costs[team.front()]; }
   double windows() const { return std::max<uint64_t>(any().windows, 1); }
   bool plays(PartitionId id) const { return std::ranges::binary_search(team, id); }
-  bool is_slow(PartitionId id) const { return forecasts[id].with_robbery() >= kSlowMin; }
+  // In a crowd it is luck who gets a core, so a pace that its waits for one could explain says nothing.
+  bool is_slow(PartitionId id) const {
+    const double by_luck = forecasts[id].is_crowded ? 1 + all[id].robbed : 1;
+    return forecasts[id].with_robbery() >= std::max(kSlowMin, by_luck);
+  }
   double highest_s() const { return std::ranges::max(costs, {}, &EpochCosts::compute_s).compute_s; }
 
   const Placement& placement;
@@ -165,8 +169,9 @@ std::vector<double> Decider::stalls_s(const Epoch& epoch) const {
   double mean_s = 0;
   for (const PartitionId waiter : team) {
     mean_s += costs[waiter].compute_s / team.size();
+    const double awake = 1 / (1 + all[waiter].stopped);  // the rest of its waits is nobody else's fault
     for (PartitionId id = 0; id < std::min(held.size(), costs[waiter].awaited_s.size()); ++id) {
-      if (id != waiter) held[id] += costs[waiter].awaited_s[id] / (team.size() - epoch.plays(id));
+      if (id != waiter) held[id] += awake * costs[waiter].awaited_s[id] / (team.size() - epoch.plays(id));
     }
   }
   // One that holds the pace is awaited on purpose.

@@ -52,20 +52,26 @@ std::vector<double> infer_slowness(std::span<const double> work, std::span<const
   return slowness;
 }
 
-// The gauges' readings, without what is nobody's fault. The workers of one crowded machine all wait for
-// cores. And what even the calmest members lose is the run's own doing, as during a checkpoint.
-std::vector<Forms::Forecast> judge_readings(std::span<const Candidate> all, const Team& team) {
+// One of the gauges' readings, without what is nobody's fault. The workers of one crowded machine all wait
+// for cores. And what even the calmest members lose is the run's own doing, as during a checkpoint.
+std::vector<Forms::Forecast> judge(std::span<const Candidate> all, const Team& team,
+                                   double Candidate::*reading) {
+  std::map<uint32_t, size_t> workers;
   std::map<uint32_t, std::vector<double>> losses;
-  for (const Candidate& each : all) losses[each.machine].push_back(each.robbed);
+  for (const Candidate& each : all) {
+    ++workers[each.machine];
+    if (each.is_gauged) losses[each.machine].push_back(each.*reading);
+  }
   std::map<uint32_t, double> least;
-  for (const auto& [machine, each] : losses) {
-    if (each.size() > 1) least[machine] = std::max(kSiblingRobbedMin, kTimesSiblings * lower_median(each));
+  for (const auto& [machine, count] : workers) {
+    const double usual = losses[machine].empty() ? 0 : lower_median(losses[machine]);
+    if (count > 1) least[machine] = std::max(kSiblingRobbedMin, kTimesSiblings * usual);
   }
   std::vector<Forms::Forecast> judged;
   for (const Candidate& each : all) {
     const bool is_sibling = least.contains(each.machine);
-    const bool is_crowded = is_sibling && each.robbed < least[each.machine];
-    judged.push_back({1, is_crowded ? 0 : each.robbed, is_sibling, is_crowded});
+    const bool is_crowded = is_sibling && each.*reading < least[each.machine];
+    judged.push_back({1, is_crowded ? 0 : each.*reading, is_sibling, is_crowded});
   }
   if (team.empty()) return judged;
   std::vector<double> of_team;
@@ -73,6 +79,17 @@ std::vector<Forms::Forecast> judge_readings(std::span<const Candidate> all, cons
   std::ranges::sort(of_team);
   for (const double common = of_team[(team.size() - 1) / 4]; const PartitionId id : team)
     judged[id].robbed = std::max(0.0, judged[id].robbed - common);
+  return judged;
+}
+
+// A crowd would hide that one worker is stopped as well, so the stops are also judged by themselves.
+std::vector<Forms::Forecast> judge_readings(std::span<const Candidate> all, const Team& team) {
+  std::vector<Forms::Forecast> judged = judge(all, team, &Candidate::robbed);
+  const std::vector<Forms::Forecast> by_stops = judge(all, team, &Candidate::stopped);
+  for (size_t id = 0; id < all.size(); ++id) {
+    judged[id].robbed = std::max(judged[id].robbed, by_stops[id].robbed);
+    judged[id].is_crowded &= by_stops[id].is_crowded;
+  }
   return judged;
 }
 

@@ -19,7 +19,9 @@ struct Candidate {
   double capacity = 1;  // that it claims
   double robbed = 0;    // the time that its threads lose, over the time that they run
   double memory_bytes = 0;
-  uint32_t machine = 0;  // the same for workers that share one
+  uint32_t machine = 0;   // the same for workers that share one
+  double stopped = 0;     // as `robbed`, for the stops of its process alone
+  bool is_gauged = true;  // or else its readings say nothing of its machine
 };
 
 class Forms {

@@ -48,7 +48,7 @@ class Rented {
       Partitioner::Prospects prospects{shift_s_, /*move_s=*/8};
       for (size_t id = 0; id < states_.size(); ++id) {
         machines_[id].robbed = costs[id].windows > 0 ? states_[id].robbed() : states_[id].probed();
-        prospects.robbed.push_back(machines_[id].robbed);
+        prospects.losses.push_back({.robbed = machines_[id].robbed, .gauged_s = 1});
         if (costs[id].windows > 0 && states_[id].theft > 0) thieved_s += costs[id].wall_s;
       }
       const auto remedy = divider_.review(start, reached_, costs, prospects);

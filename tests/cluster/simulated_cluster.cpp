@@ -177,7 +177,7 @@ class SimulatedCluster::CoordinatorLife final : WorkerNetwork,
   placement::Remedy review(VirtualTime, VirtualTime, std::span<const EpochCosts> costs,
                            const Prospects& prospects) override {
     placement::Remedy remedy;
-    if (cluster_.picks_teams) return {teams_.review(prospects.robbed)};
+    if (cluster_.picks_teams) return {teams_.review(prospects.losses)};
     if (world_.one_in(8)) remedy.shares = any_division(costs.size()).placement;
     // A differing rerun needs spares that have never worked.
     if (cluster_.reruns_differ || !world_.one_in(cluster_.has_laggards ? 5 : 25)) return remedy;

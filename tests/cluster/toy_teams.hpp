@@ -17,8 +17,8 @@ class ToyTeams {
     return placement_ = by(decider_.first_shares(all_, std::span(&kGrain, 1), 1e-3));
   }
 
-  std::optional<placement::Placement> review(std::span<const double> robbed) {
-    for (size_t id = 0; id < all_.size(); ++id) all_[id].robbed = robbed[id];
+  std::optional<placement::Placement> review(std::span<const Partitioner::Losses> losses) {
+    for (size_t id = 0; id < all_.size(); ++id) all_[id].robbed = losses[id].robbed;
     std::vector<EpochCosts> costs(all_.size(), {.wall_s = 1, .windows = 50});
     for (const PartitionId owner : placement_.owners)
       costs[owner].compute_s += costs[owner].element_s.emplace_back(0.8 / kToyElements);

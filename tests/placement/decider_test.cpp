@@ -224,6 +224,60 @@ TEST(Decider, a_slow_machine_gets_less_at_once_and_gives_way_only_to_a_faster_sp
   }
 }
 
+// Two workers of one machine and a spare. The hosts have left the second, and each waits nearly all the time.
+struct CrowdedPair : Imagined {
+  CrowdedPair() : Imagined(testbed::machines(2, /*are_apart=*/false), 2) {
+    outlook.spares = {4};
+    outlook.divide = [](auto, auto) { return std::nullopt; };
+  }
+
+  // The first that is named. The first worker computes so many times as long as the second.
+  std::optional<PartitionId> named(double times_as_long) {
+    std::vector<EpochCosts> waiting = costs();
+    for (const PartitionId id : {0, 1}) {
+      EpochCosts& part = waiting[id];
+      part.compute_s = id == 0 ? 0.04 * times_as_long : 0.04;
+      part.critical_s = 0.04 * times_as_long;
+      part.exchange_s = 1 - part.compute_s;
+      part.awaited_s = {0, 0};
+      part.awaited_s[1 - id] = part.exchange_s;
+    }
+    for (int epoch = 0; epoch < 30; ++epoch) {
+      if (const Remedy remedy = observe(waiting); !remedy.laggards.empty())
+        return remedy.laggards[0].partition;
+    }
+    return std::nullopt;
+  }
+};
+
+TEST(Decider, on_crowded_cores_the_worker_that_is_stopped_gives_way_and_never_the_one_that_waits_for_it) {
+  for (const double crowd : {0.0, 0.93, 4.0}) {
+    for (const double times_as_long : {1.0, 3.0}) {
+      CrowdedPair run;
+      run.all[0].robbed = crowd;
+      run.all[1].robbed = run.all[1].stopped = 1.37;
+      EXPECT_EQ(run.named(times_as_long), 1U) << crowd << " " << times_as_long;
+    }
+  }
+}
+
+TEST(Decider, on_crowded_cores_no_worker_gives_way_for_a_pace_that_the_crowd_explains) {
+  for (const double crowd : {0.0, 3.5}) {
+    CrowdedPair run;
+    run.all[0].robbed = run.all[1].robbed = crowd;
+    EXPECT_EQ(run.named(3).has_value(), crowd == 0);
+  }
+}
+
+TEST(Decider, a_newcomer_without_a_reading_is_no_sign_that_its_machine_is_calm) {
+  for (const bool is_gauged : {false, true}) {
+    CrowdedPair run;
+    run.all[0].robbed = 2.5;
+    run.all[1].is_gauged = is_gauged;
+    EXPECT_EQ(run.named(1).has_value(), is_gauged);
+  }
+}
+
 TEST(Decider, of_two_machines_with_a_pod_each_the_faster_goes_on_alone) {
   Imagined run(testbed::machines(2), 2, SyncMode::kCausal,
                "fat_tree: {pods: 2, racks_per_pod: 2, hosts_per_rack: 2}");

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <filesystem>
 #include <fstream>
+#include <utility>
 
 #include "base/seconds.hpp"
 #include "cluster/monitor/machine_facts.hpp"
@@ -29,24 +30,55 @@ constexpr double kRanSecondsMin = 0.01;
 
 WallDuration steady_now() { return std::chrono::steady_clock::now().time_since_epoch(); }
 
-}  // namespace
+struct ThreadTimes {
+  double ran_s = 0, queued_s = 0;
+};
 
-void CoreGauge::Forecast::add(const Counts& since_last) {
-  const auto& [stolen, busy, queued, ran, stopped, wall] = since_last;
-  if (ran < kRanSecondsMin) return;
-  const double lost = stolen / std::max(busy, ran) + std::max(0.0, queued / ran - kOwnQueueing);
-  const double robbed = std::min(std::max(lost, stopped / std::max(wall - stopped, 1e-3)), kSampleRobbedMax);
-  watched_s_ += wall;
-  for (Mean& mean : means_) {
-    const double kept = std::exp(-wall / mean.memory_s);
-    mean.sum = kept * mean.sum + wall * robbed;
-    mean.weight = kept * mean.weight + wall;
+std::optional<ThreadTimes> times_of(const std::filesystem::path& task) {
+  double ran_ns = 0, queued_ns = 0;
+  if (!(std::ifstream(task / "schedstat") >> ran_ns >> queued_ns)) return std::nullopt;
+  return ThreadTimes{ran_ns * 1e-9, queued_ns * 1e-9};
+}
+
+// Stands still while the calling thread waits for a core.
+WallDuration unqueued_now() {
+  while (true) {
+    const auto queued_s = [] { return times_of("/proc/thread-self").value_or(ThreadTimes{}).queued_s; };
+    const double before_s = queued_s();
+    const WallDuration now = steady_now();
+    if (queued_s() == before_s) return now - from_seconds(before_s);
   }
 }
 
+}  // namespace
+
+void CoreGauge::Forecast::Loss::add(double sample, double wall_s) {
+  for (Mean& mean : means_) {
+    const double kept = std::exp(-wall_s / mean.memory_s);
+    mean.sum = kept * mean.sum + wall_s * std::min(sample, kSampleRobbedMax);
+    mean.weight = kept * mean.weight + wall_s;
+  }
+}
+
+double CoreGauge::Forecast::Loss::get() const {
+  if (means_[0].weight == 0) return 0;
+  return (means_[0].sum / means_[0].weight + means_[1].sum / means_[1].weight) / 2;
+}
+
+// Threads that are stopped or starved run little, so that must not keep them from being judged.
+void CoreGauge::Forecast::add(const Counts& since_last) {
+  if (since_last.ran == 0) return;
+  to_stops_.add(since_last.stopped / std::max(since_last.wall - since_last.stopped, 1e-3), since_last.wall);
+  for (const auto count : {&Counts::stolen, &Counts::busy, &Counts::queued, &Counts::ran, &Counts::wall})
+    gathered_.*count += since_last.*count;
+  if (gathered_.ran < kRanSecondsMin) return;
+  const auto [stolen, busy, queued, ran, stopped, wall] = std::exchange(gathered_, {});
+  to_others_.add(stolen / std::max(busy, ran) + std::max(0.0, queued / ran - kOwnQueueing), wall);
+  watched_s_ += wall;
+}
+
 CoreGauge::Reading CoreGauge::Forecast::get() const {
-  if (watched_s_ == 0) return {};
-  return {(means_[0].sum / means_[0].weight + means_[1].sum / means_[1].weight) / 2, watched_s_};
+  return {std::max(to_others_.get(), to_stops_.get()), to_stops_.get(), watched_s_};
 }
 
 // What the kernel does not tell counts as nothing.
@@ -56,11 +88,9 @@ CoreGauge::Counts CoreGauge::count() {
   for (std::filesystem::directory_iterator task("/proc/self/task", gone), end; !gone && task != end;
        task.increment(gone)) {
     const int id = std::stoi(task->path().filename());
-    double ran_ns = 0, queued_ns = 0;
-    if (sched_getscheduler(id) != SCHED_BATCH ||
-        !(std::ifstream(task->path() / "schedstat") >> ran_ns >> queued_ns))
-      continue;
-    const auto& now = threads[id] = {queued_ns * 1e-9, ran_ns * 1e-9};
+    const auto times = sched_getscheduler(id) == SCHED_BATCH ? times_of(task->path()) : std::nullopt;
+    if (!times) continue;
+    const auto& now = threads[id] = {times->queued_s, times->ran_s};
     of_threads_.queued += std::max(0.0, now.first - by_thread_[id].first);
     of_threads_.ran += std::max(0.0, now.second - by_thread_[id].second);
   }
@@ -100,11 +130,11 @@ CoreGauge::Reading CoreGauge::read(bool probes, bool skips) {
 }
 
 void CoreGauge::watch(const std::stop_token& stop) {
-  while (!stop.stop_requested()) {
-    const WallDuration start = steady_now();
-    const WallDuration length = start < watches_until_.load() ? kWatchEvery : kProbeEvery;
+  for (WallDuration woke = unqueued_now(); !stop.stop_requested();) {
+    const WallDuration length = steady_now() < watches_until_.load() ? kWatchEvery : kProbeEvery;
     std::this_thread::sleep_for(length);
-    if (const WallDuration late = steady_now() - start - length; late > kStopMin)
+    const WallDuration start = std::exchange(woke, unqueued_now());
+    if (const WallDuration late = woke - start - length; late > kStopMin)
       stopped_s_ = stopped_s_ + to_seconds(std::min(late, kStopMax));
   }
 }

@@ -21,7 +21,8 @@ class CoreGauge {
   static constexpr WallDuration kProbesFor = 500ms;  // after each question
 
   struct Reading {
-    double robbed = 0;  // the time that is likely to be lost, over the time that the threads run
+    double robbed = 0;   // the time that is likely to be lost, over the time that the threads run
+    double stopped = 0;  // the same for stops alone, which a crowded machine does not explain
     double watched_s = 0;
     double speed = 0;  // the mean of all bursts, if there were any
   };
@@ -33,17 +34,27 @@ class CoreGauge {
     double stopped = 0, wall = 0;
   };
 
-  // Part of what a machine loses lasts for minutes, and part for seconds. So this has half of each.
   class Forecast {
    public:
     void add(const Counts& since_last);
     Reading get() const;
 
    private:
-    struct Mean {
-      double memory_s, sum = 0, weight = 0;
+    // Part of what a machine loses lasts for minutes, and part for seconds. So this has half of each.
+    class Loss {
+     public:
+      void add(double sample, double wall_s);
+      double get() const;
+
+     private:
+      struct Mean {
+        double memory_s, sum = 0, weight = 0;
+      };
+      Mean means_[2] = {{1.5}, {20}};
     };
-    Mean means_[2] = {{1.5}, {20}};
+
+    Loss to_others_, to_stops_;
+    Counts gathered_;  // until the threads have run for long enough to tell the first
     double watched_s_ = 0;
   };
 

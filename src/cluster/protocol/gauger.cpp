@@ -50,16 +50,18 @@ void Gauger::tick(Incarnation incarnation, WallDuration now, std::span<const Par
 void Gauger::on_gauged(WorkerId worker, const message::Gauged& gauged, WallDuration now) {
   RunWorkers::Member& member = workers_.members().at(worker);
   member.machine.robbed = gauged.robbed;
+  member.machine.stopped = gauged.stopped;
   member.machine.round_trip = std::min(member.machine.round_trip, now - gauged.asked);
   // What a run then shows is stated as a share of that, so it must not change.
   if (gauged.speed > 0 && workers_.assigned().empty()) member.machine.speed = gauged.speed;
-  member.gauged_s = gauged.watched_s;
+  member.machine.gauged_s = gauged.watched_s;
 }
 
 bool Gauger::awaits_readings() const {
   auto counts = workers_by_machine();
   return counts.size() >= kGaugedMin && std::ranges::any_of(workers_.members(), [&](const auto& entry) {
-           return counts[entry.second.machine.boot_id] == 1 && entry.second.gauged_s < kFirstReadingSeconds;
+           const MachineInfo& machine = entry.second.machine;
+           return counts[machine.boot_id] == 1 && machine.gauged_s < kFirstReadingSeconds;
          });
 }
 

@@ -29,7 +29,9 @@ struct MachineInfo {
   uint64_t family = 0;  // likewise
 
   // What the Gauger has found out since.
-  double robbed = 0;  // the time that its threads lose, over the time that they run
+  double robbed = 0;    // the time that its threads lose, over the time that they run
+  double stopped = 0;   // the same for stops of its process alone
+  double gauged_s = 0;  // for which its cores have been watched
   WallDuration round_trip = WallDuration::max();  // the least
 
   void serialize(auto& archive) {
@@ -68,9 +70,9 @@ struct Gauge {
 
 struct Gauged {
   WallDuration asked{};
-  double robbed = 0, watched_s = 0;
+  double robbed = 0, stopped = 0, watched_s = 0;
   double speed = 0;  // as in MachineInfo, but the mean of all its probes; zero before the first
-  void serialize(auto& archive) { archive(asked, robbed, watched_s, speed); }
+  void serialize(auto& archive) { archive(asked, robbed, stopped, watched_s, speed); }
 };
 
 // ---- For a sweep.

@@ -237,9 +237,11 @@ double MovePlanner::shift_cost_s(const EpochCosts& any) const {
 placement::Remedy MovePlanner::review(const Epoch& epoch, double move_s, std::span<const WorkerId> spares) {
   Partitioner::Prospects prospects{shift_cost_s(epoch.costs.front()), move_s, {}, chooses_size()};
   for (const WorkerId spare : spares) prospects.spares.push_back(workers_.machine(spare));
-  prospects.robbed.assign(workers_.assigned().size(), kRobbedIfVacant);
-  for (const PartitionId id : workers_.occupied())
-    prospects.robbed[id] = workers_.machine(workers_.assigned()[id]).robbed;
+  prospects.losses.assign(workers_.assigned().size(), {.robbed = kRobbedIfVacant});
+  for (const PartitionId id : workers_.occupied()) {
+    const MachineInfo& machine = workers_.machine(workers_.assigned()[id]);
+    prospects.losses[id] = {machine.robbed, machine.stopped, machine.gauged_s};
+  }
   auto [shares, laggards] = partitioner_.review(epoch.start, epoch.end, epoch.all, prospects);
   const auto is_vacant = std::bind_front(&RunWorkers::is_vacant, &workers_);
   if (shares && std::ranges::any_of(shares->team(), is_vacant)) shares.reset();

@@ -41,12 +41,17 @@ class Partitioner {
   // One partition for each machine.
   virtual Division divide(std::span<const MachineInfo> machines) = 0;
 
+  // As in MachineInfo.
+  struct Losses {
+    double robbed = 0, stopped = 0, gauged_s = 0;
+  };
+
   struct Prospects {
     double shift_s = 0;  // what each kind of change costs
     double move_s = 0;
     std::vector<MachineInfo> spares;  // the best first
     bool seeks_strongest = false;     // as in placement::Decider
-    std::vector<double> robbed;       // by partition, as in MachineInfo
+    std::vector<Losses> losses;       // by partition
   };
 
   // ---- What the machines can hold: see bearing.hpp and widener.hpp.

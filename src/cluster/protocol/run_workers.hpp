@@ -41,7 +41,6 @@ class RunWorkers {
     uint32_t strikes = 0;                     // failures of its machine since the last commit
     std::string complaint;                    // why it is unfit, if it is
     double merit = 0;                         // the best are given work first
-    double gauged_s = 0;                      // for which its cores have been watched
     bool is_shunned = false;                  // and these last
     WallDuration unanswered{};                // since it was first called, if it has no inventory
     bool is_excused = false;                  // from the roll call, and from work, until it answers

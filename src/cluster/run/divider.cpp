@@ -26,7 +26,8 @@ std::vector<placement::Candidate> candidates_of(std::span<const MachineInfo> mac
     const size_t id = all.size();
     all.push_back({fmt::format("{} {}", machine.address, machine.pid), claimed[id], machine.robbed,
                    static_cast<double>(machine.memory_bytes),
-                   numbers.try_emplace(machine.boot_id, id).first->second});
+                   numbers.try_emplace(machine.boot_id, id).first->second, machine.stopped,
+                   machine.gauged_s > 0});
   }
   return all;
 }
@@ -214,7 +215,12 @@ placement::Remedy Divider::review(VirtualTime start, VirtualTime end, std::span<
   if (end == start) return {};
   const std::vector<EpochCosts> costs = placement::costs_of(placement_.team(), all);
   note_rounds(end - start, costs);
-  for (size_t id = 0; id < machines_.size(); ++id) machines_[id].robbed = prospects.robbed.at(id);
+  for (size_t id = 0; id < machines_.size(); ++id) {
+    const Losses& losses = prospects.losses.at(id);
+    machines_[id].robbed = losses.robbed;
+    machines_[id].stopped = losses.stopped;
+    machines_[id].gauged_s = losses.gauged_s;
+  }
   std::vector<MachineInfo> with_spares = machines_;
   with_spares.insert(with_spares.end(), prospects.spares.begin(), prospects.spares.end());
   const std::vector<double> capacities = capacities_of(with_spares);

@@ -267,7 +267,8 @@ class WorkerProcess final : private Membership {
   void read_gauge(const message::Gauge& asked, message::Gauged& answer) override {
     if (asked.warms) warmer_.keep_for(CoreGauge::kProbesFor);
     const CoreGauge::Reading reading = gauge_.read(asked.probes, asked.skips);
-    answer = {answer.asked, reading.robbed, reading.watched_s, options_.is_local() ? 0 : reading.speed};
+    answer = {answer.asked, reading.robbed, reading.stopped, reading.watched_s,
+              options_.is_local() ? 0 : reading.speed};
   }
   WaitingWrites* waiting_writes() override { return &room_; }
   void forget_inputs() override { inputs_.clear(); }
