@@ -228,5 +228,6 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [The speed of model 11](speed-of-model-11.md), [that of model 12](speed-of-model-12.md), [that of model 13](speed-of-model-13.md), [that of the final build](speed-of-the-final-build.md)
 - [Where the time goes on 32 cores: the reference and the training step](time-on-32-cores.md)
 - [Tests that had become less strict](strict-tests.md)
+- [Tests of clusters on a crowded machine](strict-tests-on-crowded-machines.md)
 - [The bugs and checks of abcc1e7c](targets-of-model-10.md)
 - [The targets of be98bc9b](targets-of-model-14.md)

@@ -19,6 +19,9 @@ WITH_TOKEN = {**os.environ, "SLOWLIGHT_TOKEN": SECRET}
 
 # Many epochs and checkpoints in a short run.
 BRISK = ("--epoch", "50ms", "--checkpoint-every", "150ms")
+# On a crowded machine even a paced run may shift its hosts, let a worker sit out or leave it out. So a test
+# needs this if it strikes a certain worker, or counts the partitions or the restores.
+ALL_PLAY = "--no-rebalance"
 MS = 1_000_000
 
 

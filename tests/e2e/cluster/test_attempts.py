@@ -6,8 +6,8 @@ import signal
 import pytest
 
 from harness import PATIENCE_S
-from machines import (BRISK, MS, WITH_TOKEN, Machines, assert_whole, await_progress, events, family, kill,
-                      loaded, log_of, status, while_alive)
+from machines import (ALL_PLAY, BRISK, MS, WITH_TOKEN, Machines, assert_whole, await_progress, events, family,
+                      kill, loaded, log_of, status, while_alive)
 
 pytest_plugins = ["machines"]
 
@@ -39,7 +39,7 @@ def test_a_skipped_checkpoint_is_no_progress(lab):
 
 def test_a_move_waits_for_a_checkpoint_that_can_be_stored(lab):
     machines = Machines(lab)
-    output = machines.start(loaded(stop="1s"), 2)
+    output = machines.start(loaded(stop="1s"), 2, ALL_PLAY)
     await_progress(output, 1)
     machines.crash(1)
     worker, = await_progress(output, 1, recoveries=1)
@@ -55,7 +55,8 @@ def test_a_move_waits_for_a_checkpoint_that_can_be_stored(lab):
 
 
 def test_a_stopped_guest_does_not_hold_a_recovery_up(lab, expected):
-    output = lab.start(loaded(), "--local", 2, "--threads", 1, "--failure-timeout", "1h", *BRISK)
+    output = lab.start(loaded(), "--local", 2, "--threads", 1, "--failure-timeout", "1h", *BRISK,
+                       ALL_PLAY)
     first, second = await_progress(output, MS)
     kill(*family(first)[1:], signum=signal.SIGSTOP)
     seen = []

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import PATIENCE_S, SLOWLIGHT, TEST_GUESTS, experiment, program, slowlight, wait_until
-from machines import (BRISK, MS, SECRET, WITH_TOKEN, Machines, assert_whole, await_progress, family,
+from machines import (ALL_PLAY, BRISK, MS, SECRET, WITH_TOKEN, Machines, assert_whole, await_progress, family,
                       free_port, loaded, log_of, status)
 
 pytest_plugins = ["machines"]
@@ -31,7 +31,7 @@ def test_the_program_is_one_static_file():
 
 
 def test_a_local_run_listens_on_loopback_only_and_shows_its_workers(lab, expected):
-    output = lab.start(loaded(), "--local", 3, *BRISK)
+    output = lab.start(loaded(), "--local", 3, *BRISK, ALL_PLAY)
     pids = await_progress(output, 1 * MS)
     assert listening_addresses([output.process.pid, *pids]) == ["0100007F"] * 4
     for _ in range(20):
@@ -112,7 +112,7 @@ def test_strangers_get_nothing_and_disturb_nothing(lab, expected):
     machines = Machines(lab)
     (lab.path / "token").write_text(SECRET + "\n")
     machines.add(0, "--token-file", lab.path / "token", env=os.environ)
-    output = machines.start(loaded(), 2)
+    output = machines.start(loaded(), 2, ALL_PLAY)
     await_progress(output, 1)
     impostor = machines.add("impostor", env={**os.environ, "SLOWLIGHT_TOKEN": "a guess that is long enough"})
 

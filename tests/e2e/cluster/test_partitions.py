@@ -4,6 +4,7 @@ from collections import defaultdict
 import pytest
 
 from harness import PATIENCE_S, fat_tree, flow_experiment, slowlight, wait_until
+from machines import ALL_PLAY
 
 MIXED_LATENCIES = {"host": "250ns", "aggregation": "1.3us", "core": "4.001us"}
 
@@ -24,7 +25,7 @@ def assert_same_on(lab, settings, counts, *options):
 @pytest.mark.parametrize("sync, few_more_than_pods, most", [("strict", 1300, 250), ("causal", 4001, 1300)])
 def test_one_result_on_any_number_of_workers_with_mixed_latencies(lab, sync, few_more_than_pods, most):
     settings = flow_experiment("200us", topology=fat_tree(4, 2, 4, latency=MIXED_LATENCIES))
-    outputs = assert_same_on(lab, settings, [2, 3, 5, 7, 8, 16], "--set", f"sync={sync}")
+    outputs = assert_same_on(lab, settings, [2, 3, 5, 7, 8, 16], "--set", f"sync={sync}", ALL_PLAY)
     assert [output.summary["lookahead_ns"] for output in outputs] == [
         4001, 4001, few_more_than_pods, few_more_than_pods, 1300, most]
 
@@ -43,7 +44,7 @@ def test_one_result_with_fresh_payloads_and_drops(lab):
 def test_one_result_when_short_core_links_are_kept_inside_partitions(lab):
     latencies = {"host": "0ns", "aggregation": "3us", "core": "100ns"}
     settings = flow_experiment("200us", topology=fat_tree(4, 2, 4, latency=latencies))
-    (output,) = assert_same_on(lab, settings, [4])
+    (output,) = assert_same_on(lab, settings, [4], ALL_PLAY)
     assert output.summary["lookahead_ns"] == 3000
 
 
@@ -59,7 +60,7 @@ def test_the_reported_bound_covers_a_run_that_ends_on_one_worker(lab):
 
 @pytest.mark.parametrize("sync, bound_ns", [("strict", 2000), ("causal", 32000)])
 def test_clocks_stay_within_the_reported_bound(lab, sync, bound_ns):
-    output = lab.run(flow_experiment("200us", sync=sync, trace={"windows": True}), "--local", 4)
+    output = lab.run(flow_experiment("200us", sync=sync, trace={"windows": True}), "--local", 4, ALL_PLAY)
     assert output.summary["skew_bound_ns"] == bound_ns
     windows = defaultdict(list)
     for row in output.table("windows.csv.zst"):
@@ -76,13 +77,14 @@ def total(output, column):
 
 
 def test_causal_sync_needs_far_fewer_exchanges(lab):
-    strict, causal = (lab.run(flow_experiment("300us", sync=sync), "--local", 4)
+    strict, causal = (lab.run(flow_experiment("300us", sync=sync), "--local", 4, ALL_PLAY)
                       for sync in ["strict", "causal"])
     assert 4 * total(causal, "windows") < total(strict, "windows")
 
 
 def test_reused_payloads_cross_as_references_and_fresh_ones_once(lab):
-    reused, fresh = (lab.run(flow_experiment("2ms"), "--local", 8, "--set", f"traffic.payload={payload}")
+    reused, fresh = (lab.run(flow_experiment("2ms"), "--local", 8, ALL_PLAY,
+                             "--set", f"traffic.payload={payload}")
                      for payload in ["reused", "fresh"])
     assert total(reused, "bytes_sent") < 0.2 * reused.summary["bytes_delivered"]
     assert total(fresh, "bytes_sent") < fresh.summary["bytes_delivered"]

@@ -180,13 +180,23 @@ def test_a_robbed_machine_sits_out_and_is_taken_back_with_no_restore(lab):
 def test_a_replay_moves_work_off_a_robbed_machine_too(lab):
     machines, settings = with_a_bench(lab, 4)
     output = machines.start(settings, 4, "--epoch", "200ms", "--checkpoint-every", "1h")
-    pids = await_progress(output, 1)
+    await_progress(output, 1)
     while_alive(output, lambda: len(output.table("epochs.csv")) > 20)  # a shift needs an epoch's end
-    kill(pids[max(while_alive(output, lambda: team(output)))])
+
+    def at_work():
+        return [each["pid"] for each in status(output).get("partitions", [])
+                if each["clock_ns"] and each["next_ns"] < 100_000 * MS]
+
+    def has_killed_a_member():
+        """One that is stopped cannot hand its pod on meanwhile."""
+        victim = while_alive(output, at_work)[-1]
+        kill(victim, signum=signal.SIGSTOP)
+        is_member = len(set(at_work()) - {victim}) < 2
+        kill(victim, signum=signal.SIGKILL if is_member else signal.SIGCONT)
+        return is_member
+    while_alive(output, has_killed_a_member)
     while_alive(output, lambda: "restoring" in events(output))
-    at_work = while_alive(output, lambda: [each["pid"] for each in status(output)["partitions"]
-                                           if each["clock_ns"] and each["next_ns"] < 100_000 * MS])
-    with robbed(at_work[0]):
+    with robbed(while_alive(output, at_work)[0]):
         pattern = "(?s)restoring.*?(elements move|new progress)"
         news = while_alive(output, lambda: re.search(pattern, events(output)))
     assert news[1] == "elements move"

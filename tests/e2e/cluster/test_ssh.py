@@ -11,8 +11,8 @@ from pathlib import Path
 import pytest
 
 from harness import PATIENCE_S, Output, wait_until
-from machines import (BRISK, MS, assert_whole, await_progress, events, family, free_port, is_alive, kill,
-                      loaded, results, status, while_alive)
+from machines import (ALL_PLAY, BRISK, MS, assert_whole, await_progress, events, family, free_port, is_alive,
+                      kill, loaded, results, status, while_alive)
 
 pytest_plugins = ["machines"]
 SSHD = Path("/usr/sbin/sshd")
@@ -47,7 +47,7 @@ def ssh(lab):
     wait_until(lambda: answers(port) or server.poll() is not None)
     lines = (f"{getpass.getuser()}@localhost --state {lab.path}/disk{n}  # machine {n}\n" for n in range(3))
     (keys / "machines").write_text("# three of them\n" + "".join(lines))
-    yield "--machines", keys / "machines", "--ssh", f"ssh -F {keys}/client", "--threads", 1, *BRISK
+    yield "--machines", keys / "machines", "--ssh", f"ssh -F {keys}/client", "--threads", 1, ALL_PLAY, *BRISK
     server.terminate()
     server.wait()
 

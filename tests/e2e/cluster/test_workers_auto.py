@@ -37,7 +37,9 @@ def test_a_number_is_obeyed(lab):
     output = lab.start(CHATTY, *pool.placement, "--workers", 2, "--epoch", "50ms", **pool.popen)
     while_alive(output, lambda: "fewer machines would be faster" in events(output))
     stop(output)
-    assert output.summary["partitions"] == 2 and "going on with" not in events(output)
+    assert "going on with" not in events(output)
+    # On a crowded machine one may be left out as slow, but for no other reason.
+    assert output.summary["partitions"] == 2 or "is slow, so the others go on without it" in events(output)
 
 
 def test_a_machine_that_is_off_or_unfit_is_named_and_left_out(lab):

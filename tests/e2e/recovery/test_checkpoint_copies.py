@@ -5,8 +5,8 @@ import pytest
 import yaml
 
 from harness import PATIENCE_S, Output, slowlight, wait_until
-from machines import (BRISK, MS, WITH_TOKEN, Machines, assert_whole, await_progress, events, loaded, log_of,
-                      while_alive)
+from machines import (ALL_PLAY, BRISK, MS, WITH_TOKEN, Machines, assert_whole, await_progress, events, loaded,
+                      log_of, while_alive)
 
 pytest_plugins = ["machines"]
 
@@ -51,7 +51,7 @@ def test_the_coordinator_keeps_the_checkpoint_of_its_only_worker(lab, expected, 
 
 def test_one_checkpoint_outlasts_the_loss_of_one_worker_after_another(lab, expected):
     machines = Machines(lab)
-    output = machines.start(loaded(dilation=1500), 3)
+    output = machines.start(loaded(dilation=1500), 3, ALL_PLAY)
     while_alive(output, lambda: held_by(machines, 0))
     await_progress(output, output.virtual_ns + MS // 2)
     output.process.terminate()
@@ -60,7 +60,7 @@ def test_one_checkpoint_outlasts_the_loss_of_one_worker_after_another(lab, expec
     for name in 1, 2:
         machines.add(name)
     output.process = lab.spawn("resume", output.path, "--listen", machines.address, "--workers", 2, "--epoch",
-                               "100ms", "--no-rebalance", "--checkpoint-every", "3600s", env=WITH_TOKEN)
+                               "100ms", ALL_PLAY, "--checkpoint-every", "3600s", env=WITH_TOKEN)
     for losses, name in enumerate([1, 2], 1):
         while_alive(output, lambda: events(output).count("copied again") == losses)
         machines.crash(name)

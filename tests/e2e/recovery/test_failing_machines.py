@@ -7,8 +7,8 @@ import time
 import pytest
 
 from harness import PATIENCE_S, fat_tree, flow_experiment
-from machines import (MS, WITH_TOKEN, Machines, assert_whole, await_progress, events, kill, loaded, status,
-                      while_alive)
+from machines import (ALL_PLAY, MS, WITH_TOKEN, Machines, assert_whole, await_progress, events, kill, loaded,
+                      status, while_alive)
 
 pytest_plugins = ["machines"]
 
@@ -18,7 +18,7 @@ def test_failures_that_come_faster_than_a_calm_run_s_checkpoints_do_not_prevent_
     for name in range(3):
         machines.add(name)
     output = lab.start(loaded(dilation=1000), "--listen", machines.address, "--workers", 2,
-                       "--epoch", "100ms", env=WITH_TOKEN)
+                       "--epoch", "100ms", ALL_PLAY, env=WITH_TOKEN)
     for losses in range(8):
         kill(await_progress(output, (losses + 1) * MS * 3 // 4, losses)[losses % 2])
         machines.add(3 + losses)
@@ -48,7 +48,7 @@ def test_a_slow_worker_gives_way_to_a_spare(lab):
 
 def resumed_with_one_checkpoint(machines, workers):
     """A run that has restored a checkpoint, and takes no other."""
-    output = machines.start(loaded(dilation=1500), workers)
+    output = machines.start(loaded(dilation=1500), workers, ALL_PLAY)
     await_progress(output, MS)
     output.process.terminate()
     output.process.wait(PATIENCE_S)
@@ -56,7 +56,7 @@ def resumed_with_one_checkpoint(machines, workers):
     for name in range(workers):
         machines.add(name)
     output.process = machines.lab.spawn("resume", output.path, "--listen", machines.address, "--workers",
-                                        workers, "--epoch", "100ms", "--no-rebalance", "--checkpoint-every",
+                                        workers, "--epoch", "100ms", ALL_PLAY, "--checkpoint-every",
                                         "1h", env=WITH_TOKEN)
     while_alive(output, lambda: "copied again" in events(output))
     return output
@@ -65,7 +65,7 @@ def resumed_with_one_checkpoint(machines, workers):
 @pytest.mark.parametrize("other", [1, 2, 3])
 def test_any_two_workers_may_be_lost_at_once(lab, expected, other):
     machines = Machines(lab)
-    output = machines.start(loaded(dilation=700), 4)
+    output = machines.start(loaded(dilation=700), 4, ALL_PLAY)
     pids = await_progress(output, 3 * MS)
     kill(pids[0], pids[other])
     assert_whole(output, expected)
@@ -88,7 +88,7 @@ def test_copies_follow_the_spares_that_come_and_go(lab, expected):
 def test_the_run_goes_on_without_a_silent_worker_which_wakes_as_a_spare(lab, expected):
     """The timeout is far enough for it never to count as failed."""
     machines = Machines(lab)
-    output = machines.start(loaded(), 2, "--failure-timeout", "25s")
+    output = machines.start(loaded(), 2, ALL_PLAY, "--failure-timeout", "25s")
     await_progress(output, MS)
     spare, sleeper = machines.add("spare"), machines.workers[1]
     while_alive(output, lambda: status(output)["spares"] == 1)
@@ -104,7 +104,7 @@ def test_the_run_goes_on_without_a_silent_worker_which_wakes_as_a_spare(lab, exp
 def test_a_wave_that_takes_most_workers_keeps_the_checkpoint(lab, expected):
     """Each is lost with its disk as soon as the copies that the last one held have been made again."""
     machines = Machines(lab)
-    output = machines.start(loaded(), 8)
+    output = machines.start(loaded(), 8, ALL_PLAY)
     await_progress(output, 2 * MS)
     for name in range(5):
         renewals = events(output).count("parts were copied again")

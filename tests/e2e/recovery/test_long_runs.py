@@ -36,5 +36,8 @@ def test_joined_epochs_are_verified_and_mended_from_the_workers(lab, expected):
     assert_whole(output, expected)
     assert output.table("epochs.csv")[:len(committed)] == committed
     # The keepers may also hold the three epochs that were on their way to the folder at the interrupt.
-    assert re.search("mended 500 epochs|epochs, 50[1-3] of them new to the folder", events(output))
+    # The first worker to join lacks a part of the last few, so those may come in a second step.
+    steps = re.findall(r"(?:mended|epochs,) (\d+) (?:epochs|of them new to the folder,) from the workers'",
+                       events(output))
+    assert 500 <= sum(map(int, steps)) <= 503, events(output)
     assert "time zero" not in events(output)

@@ -10,13 +10,12 @@ import zstandard
 import harness
 import machines as machines_module
 from harness import SLOWLIGHT
-from machines import (MS, Machines, assert_whole, await_progress, events, free_port, loaded, results,
-                      status, while_alive)
+from machines import (ALL_PLAY, MS, Machines, assert_whole, await_progress, events, free_port, loaded,
+                      results, status, while_alive)
 from relay import Relay
 
 pytest_plugins = ["machines"]
 TIMEOUT = ("--failure-timeout", "3s")
-ALL_PLAY = "--no-rebalance"  # so that all need their links
 NFT = shutil.which("nft", path=os.environ["PATH"] + ":/usr/sbin")
 
 
@@ -26,7 +25,7 @@ def relayed(lab):
     machines = Machines(lab)
     port = f"127.0.0.1:{free_port()}"
     control, data = Relay(machines.address), Relay(port)
-    output = machines.start(loaded(), 3, *TIMEOUT, alone=True)
+    output = machines.start(loaded(), 3, ALL_PLAY, *TIMEOUT, alone=True)
     for name in range(3):
         if name == 1:
             machines.add(name, "--listen", port, "--advertise", data.address, join=control.address)

@@ -6,14 +6,14 @@ import pytest
 import yaml
 
 from harness import PATIENCE_S, Output, slowlight, wait_until
-from machines import (MS, WITH_TOKEN, Machines, assert_whole, await_progress, events, family, kill, loaded,
-                      log_of, while_alive)
+from machines import (ALL_PLAY, MS, WITH_TOKEN, Machines, assert_whole, await_progress, events, family, kill,
+                      loaded, log_of, while_alive)
 from rebuilding import endless
 
 pytest_plugins = ["machines"]
 
 # So only a hand-over makes a checkpoint.
-CALM = ("--epoch", "100ms", "--checkpoint-every", "1h")
+CALM = ("--epoch", "100ms", "--checkpoint-every", "1h", ALL_PLAY)
 
 
 def start(machines, workers, spares, *options):
@@ -63,7 +63,7 @@ def test_a_paused_spare_holds_up_neither_the_checkpoint_nor_the_move(lab, expect
 @pytest.mark.parametrize("folder", ["kept", "lost"])
 def test_workers_with_notice_stay_until_a_resumed_run_has_their_copies(lab, expected, folder):
     machines = Machines(lab)
-    output = machines.start(loaded(dilation=700), 2)
+    output = machines.start(loaded(dilation=700), 2, ALL_PLAY)
     for _ in range(2):
         while_alive(output, lambda: list(machines.disk(0).glob("run-*/checkpoints/*[0-9]")))
         await_progress(output, output.virtual_ns + MS)

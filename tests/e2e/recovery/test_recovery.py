@@ -10,14 +10,14 @@ from pathlib import Path
 import pytest
 
 from harness import PATIENCE_S, slowlight
-from machines import (BRISK, MS, Machines, assert_whole, await_progress, events, kill, loaded, log_of,
-                      status, while_alive)
+from machines import (ALL_PLAY, BRISK, MS, Machines, assert_whole, await_progress, events, kill, loaded,
+                      log_of, status, while_alive)
 
 pytest_plugins = ["machines"]
 
 
 def start_local(lab, workers, *options):
-    return lab.start(loaded(), "--local", workers, "--threads", 1, *BRISK, *options)
+    return lab.start(loaded(), "--local", workers, "--threads", 1, *BRISK, ALL_PLAY, *options)
 
 
 def restored_from(output):
@@ -49,7 +49,7 @@ def test_a_machine_that_allows_no_checkpoint_says_so_and_recovers_from_time_zero
 
 
 def test_a_failure_during_recovery(lab, expected):
-    output = start_local(lab, 3, "--checkpoint-every", "1000s", "--no-rebalance")
+    output = start_local(lab, 3, "--checkpoint-every", "1000s")
     pids = await_progress(output, 4 * MS)
     kill(pids[0])
     while_alive(output, lambda: "restoring" in events(output))
@@ -81,7 +81,7 @@ def test_a_short_pause_freezes_every_clock_and_costs_no_recovery(lab, expected):
 
 def test_a_worker_that_wakes_after_it_was_replaced_touches_nothing(lab, expected):
     machines = Machines(lab)
-    output = machines.start(loaded(), 3, "--failure-timeout", "3s")
+    output = machines.start(loaded(), 3, ALL_PLAY, "--failure-timeout", "3s")
     await_progress(output, 1 * MS)
     spare = machines.add("spare")
     while_alive(output, lambda: status(output)["spares"] == 1)
@@ -97,7 +97,7 @@ def test_a_worker_that_wakes_after_it_was_replaced_touches_nothing(lab, expected
 
 def test_survivors_take_over_from_the_copy_of_a_destroyed_disk(lab, expected):
     machines = Machines(lab)
-    output = machines.start(loaded(), 4)
+    output = machines.start(loaded(), 4, ALL_PLAY)
     await_progress(output, 3 * MS)
     machines.crash(2)
     shutil.rmtree(machines.disk(2))
@@ -109,7 +109,7 @@ def test_survivors_take_over_from_the_copy_of_a_destroyed_disk(lab, expected):
 def test_a_long_replay_is_cut_short_when_the_checkpoint_comes_back(lab, expected):
     """Of any three workers of four, two are neighbours, and so hold both copies of one part."""
     machines = Machines(lab)
-    output = machines.start(loaded(dilation=800), 4, "--failure-timeout", "300s", "--no-rebalance")
+    output = machines.start(loaded(dilation=800), 4, "--failure-timeout", "300s", ALL_PLAY)
     await_progress(output, 6 * MS)
     machines.crash(0, 1, 2)
     while_alive(output, lambda: "restoring time zero" in events(output))
@@ -124,7 +124,7 @@ def test_a_long_replay_is_cut_short_when_the_checkpoint_comes_back(lab, expected
 
 def test_a_machine_returns_with_an_old_disk_and_takes_its_share_again(lab, expected):
     machines = Machines(lab)
-    output = machines.start(loaded(), 3, "--failure-timeout", "300s")
+    output = machines.start(loaded(), 3, ALL_PLAY, "--failure-timeout", "300s")
     await_progress(output, 1 * MS)
     machines.workers[0].send_signal(signal.SIGSTOP)
     while_alive(output, lambda: status(output)["state"] == "frozen")
@@ -179,7 +179,7 @@ def fill_disk(pid):
 
 def test_a_worker_that_cannot_write_is_named_and_left_out(lab, expected):
     machines = Machines(lab)
-    output = machines.start(loaded(), 3)
+    output = machines.start(loaded(), 3, ALL_PLAY)
     await_progress(output, 2 * MS)
     fill_disk(machines.workers[1].pid)
     assert_whole(output, expected)

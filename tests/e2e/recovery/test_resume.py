@@ -7,14 +7,14 @@ import signal
 import pytest
 
 from harness import GUESTS, PATIENCE_S, experiment, program, slowlight, wait_until
-from machines import (BRISK, MS, Machines, assert_whole, await_progress, events, family, is_alive, kill,
-                      loaded, status, while_alive)
+from machines import (ALL_PLAY, BRISK, MS, Machines, assert_whole, await_progress, events, family, is_alive,
+                      kill, loaded, status, while_alive)
 
 pytest_plugins = ["machines"]
 
 
 def interrupted(lab, signum, settings=None, *options):
-    output = lab.start(settings or loaded(), "--local", 3, "--threads", 1, *BRISK, *options)
+    output = lab.start(settings or loaded(), "--local", 3, "--threads", 1, *BRISK, ALL_PLAY, *options)
     await_progress(output, 3 * MS)
     processes = family(output.process.pid)
     assert len(processes) > 32
@@ -35,7 +35,7 @@ def test_resume_after_a_signal_on_any_number_of_workers(lab, expected, signum, w
     output = interrupted(lab, signum)
     assert status(output)["state"] == ("frozen" if signum == signal.SIGKILL else "aborted")
     committed = output.table("epochs.csv")
-    resume(lab, output, "--local", workers)
+    resume(lab, output, "--local", workers, ALL_PLAY)
     assert_whole(output, expected)
     assert output.table("epochs.csv")[:len(committed)] == committed
     assert output.summary["partitions"] == workers and "restoring the checkpoint" in events(output)
@@ -192,7 +192,7 @@ def test_resume_after_every_machine_restarted_and_the_output_folder_is_gone(lab,
 
 def test_a_lost_disk_is_made_good_before_the_folder_is_lost_too(lab, expected):
     machines = Machines(lab)
-    output = machines.start(loaded(), 3)
+    output = machines.start(loaded(), 3, ALL_PLAY)
     await_progress(output, 1 * MS)
     machines.crash(0)
     shutil.rmtree(machines.disk(0))
@@ -209,7 +209,7 @@ def test_a_lost_disk_is_made_good_before_the_folder_is_lost_too(lab, expected):
 
 def test_a_folder_and_a_disk_that_are_lost_together_cost_a_replay(lab, expected):
     machines = Machines(lab)
-    output = machines.start(loaded(), 3)
+    output = machines.start(loaded(), 3, ALL_PLAY)
     await_progress(output, 3 * MS)
     kill(output.process.pid)
     output.process.wait()
