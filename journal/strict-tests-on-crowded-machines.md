@@ -16,3 +16,4 @@ So a test that kills worker 1 and expects a restore, or counts the partitions at
 | **`--no-rebalance` in those tests alone,** as `ALL_PLAY` | Every assertion stays. |
 
 A test that needs shifts and a member's death stops its victim first, and kills it only if it is then still at work.
+Two tests asked `status` once and needed every live worker's answer within its 1.5 s. They now ask until it has them.

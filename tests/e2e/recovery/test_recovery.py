@@ -62,10 +62,15 @@ def test_a_short_pause_freezes_every_clock_and_costs_no_recovery(lab, expected):
     output = start_local(lab, 4, "--failure-timeout", "300s")
     pids = await_progress(output, 2 * MS)
     kill(pids[1], signum=signal.SIGSTOP)
+
+    def heard_from_the_others():
+        """On a crowded machine `status` may give up on one."""
+        answer = status(output)
+        return sum(each["responsive"] for each in answer["partitions"]) >= 3 and answer
     time.sleep(0.5)
-    first, memory = status(output), [resident_kb(pid) for pid in pids]
+    first, memory = while_alive(output, heard_from_the_others), [resident_kb(pid) for pid in pids]
     time.sleep(1.5)
-    second, memory_later = status(output), [resident_kb(pid) for pid in pids]
+    second, memory_later = while_alive(output, heard_from_the_others), [resident_kb(pid) for pid in pids]
     kill(pids[1], signum=signal.SIGCONT)
 
     for answer in first, second:

@@ -153,9 +153,13 @@ def test_workers_freeze_while_the_coordinator_is_paused(lab, expected):
     await_progress(output, 2 * MS)
     output.process.send_signal(signal.SIGSTOP)
     wait_until(lambda: all(len(family(worker.pid)) == 1 for worker in machines.workers.values()))
-    frozen = status(output)
-    assert frozen["state"] == "frozen" and all(each["responsive"] for each in frozen["partitions"])
-    assert status(output)["partitions"] == frozen["partitions"]
+
+    def heard_from_all():
+        """On a crowded machine `status` may give up on one."""
+        answer = status(output)
+        return all(each["responsive"] for each in answer["partitions"]) and answer
+    frozen = wait_until(heard_from_all)
+    assert frozen["state"] == "frozen" and wait_until(heard_from_all)["partitions"] == frozen["partitions"]
     output.process.send_signal(signal.SIGCONT)
     assert_whole(output, expected)
 
