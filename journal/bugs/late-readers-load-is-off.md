@@ -7,4 +7,4 @@
 - **Not taken:** players could ask for each datagram's time, which moves every counted run and mends no user's player. `new_bytes.csv` would tell on any stack, but only measured hosts keep it, so a probe would change the load. Sums of what calls return mistake loopback and cut datagrams for lateness. Two more totals in `Port` did not fit its first page, so the counts go as receipts.
 - **Test:** `tests/e2e/results/test_fates.py`, `test_a_player_that_reads_late_gives_no_loads`.
 - **Cost:** four comparisons for each datagram that is read. Of 26 short runs of the UDP players (0.1 to 2 ms), 11 of the 13 on a counted CPU lost their `carried_load`, and one of the 13 on the free CPU.
-- **Left:** Linux's stack and rings do not tell: `late-readers-load-is-off-on-linux`.
+- **Left:** [Linux's stack](late-readers-load-is-off-on-linux.md) and [batches](batch-hides-late-readers.md), since fixed.

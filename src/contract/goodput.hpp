@@ -61,7 +61,8 @@ enum class GoodputBasis : uint8_t {
   kReport,        // this is what a player has told
   kLateIn,        // from here on they are in no row: see LateLoadSample
   kLateOut,
-  kReporters,  // see ReporterLoadSample
+  kToReporter,  // see ReporterLoadSample
+  kReadByReporter,
 };
 
 // With its receiver, a flow of goodput.csv.

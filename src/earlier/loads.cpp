@@ -101,6 +101,7 @@ class Loads final : public LoadFigures {
 // whatever pauses had done to them.
 struct Model14Loads : slowlight::Loads {
   using Loads::Loads;
+  uint64_t unseen_max(HostId) const override { return 0; }
 
   bool is_straddled(HostId) const override { return false; }
   void write_table() const override {

@@ -38,9 +38,8 @@ DatagramEndpoint::~DatagramEndpoint() {
   pending_stamps_.release(ip_.arena());
 }
 
-// Most packet sockets get copies of what another socket reads.
 [[gnu::cold, gnu::noinline]] void DatagramEndpoint::count_late(const Datagram& datagram) {
-  if (!is_players || datagram.loopback || (kind != Kind::kUdp && kind != Kind::kRaw)) return;
+  if (!carries_flows() || datagram.loopback) return;
   const uint32_t headers = datagram.ip().header_bytes() + (kind == Kind::kUdp ? sizeof(UdpHeader) : 0);
   ip_.nic().goodput().count_late(arrival_of(datagram),
                                  datagram.bytes - std::min<uint32_t>(headers, datagram.bytes));

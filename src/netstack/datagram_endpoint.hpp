@@ -177,6 +177,9 @@ class DatagramEndpoint final : public Endpoint, public Binding, public SocketSet
     return datagram.time - ip_.config().net.rx_delay - datagram.drawn_delay();
   }
 
+  // Most packet sockets get copies of what another socket reads.
+  bool carries_flows() const { return is_players && (kind == Kind::kUdp || kind == Kind::kRaw); }
+
   void pop() {
     const Datagram& datagram = queue_.front();
     if (ip_.nic().goodput().is_read_late(arrival_of(datagram), ip_.now())) [[unlikely]]

@@ -36,6 +36,8 @@ class DatagramOwners {
     if (has(ports_, key(port, plays))) ports_.erase(place(ports_, key(port, plays)));
   }
 
+  bool is_players_port(uint16_t port) const { return has(ports_, key(port, true)); }
+
   contract::GoodputBasis basis_of(const contract::FlowKey& flow) const {
     using enum contract::GoodputBasis;
     Users users = flow.protocol == contract::kProtocolUdp ? users_of(ports_, flow.destination_port) : Users{};

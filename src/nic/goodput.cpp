@@ -53,14 +53,28 @@ DatagramOwners& GoodputMeter::owners() {
   if (bytes != 0 && basis != contract::GoodputBasis::kAwaitsReport) list({kNever, bytes, {.basis = basis}});
 }
 
-void GoodputMeter::count_late(VirtualTime came, uint32_t bytes) {
+void GoodputMeter::count_late(VirtualTime came, uint64_t bytes) {
   using enum contract::GoodputBasis;
   list({kNever, bytes, {.basis = load_.covers(came) ? kLateOut : kLateIn}});
 }
 
 void GoodputMeter::count_reporter(int process) {
-  if (const uint64_t bytes = streams_.take_bytes_of(process))
-    list({kNever, bytes, {.basis = contract::GoodputBasis::kReporters}});
+  const auto [came, read] = streams_.take_bytes_of(process);
+  if (came != 0) list({kNever, came, {.basis = contract::GoodputBasis::kToReporter}});
+  if (read != 0) list({kNever, read, {.basis = contract::GoodputBasis::kReadByReporter}});
+}
+
+void GoodputMeter::note_unread(const Bearer& bearer, uint32_t bytes, bool is_datagram) {
+  const contract::FlowKey& flow = bearer.flow;
+  if (flow.protocol != contract::kProtocolUdp || bearer.time >= load_.to) return;
+  if (owners_ != nullptr && owners_->is_players_port(flow.destination_port))
+    unread_.add(flow.destination_port, bearer.time < load_.from, bytes, is_datagram);
+}
+
+void GoodputMeter::note_read(uint16_t port, uint64_t bytes, VirtualTime time) {
+  const auto [early, inside] = unread_.take(port, bytes);
+  const uint64_t late = load_.covers(time) ? early : inside;
+  if (late != 0) count_late(load_.covers(time) ? kNever : load_.from, late);
 }
 
 void GoodputMeter::count_report(VirtualTime time, contract::FlowKey flow, uint64_t bytes) {

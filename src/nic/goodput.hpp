@@ -11,6 +11,7 @@
 #include "freestanding/ring.hpp"
 #include "nic/datagram_owners.hpp"
 #include "nic/stream_owners.hpp"
+#include "nic/unread_datagrams.hpp"
 
 namespace slowlight::nic {
 
@@ -76,7 +77,7 @@ class GoodputMeter {
     port_.goodput.stream_bytes += bytes;
     const uint32_t in_load = place(bearer, bytes, false);
     port_.goodput.stream_load_bytes += in_load;
-    streams_.count(bearer.flow.destination_port, in_load);
+    streams_.bytes_at(bearer.flow.destination_port).came += in_load;
   }
 
   void count_opaque(const Bearer& bearer, uint32_t bytes) {
@@ -94,7 +95,15 @@ class GoodputMeter {
   bool is_read_late(VirtualTime came, VirtualTime read) const {
     return load_.covers(came) != load_.covers(read);
   }
-  void count_late(VirtualTime came, uint32_t bytes);
+  void count_late(VirtualTime came, uint64_t bytes);
+
+  // In place of those two, for a stack that only knows what each call has read from a player's UDP port.
+  void note_unread(const Bearer& bearer, uint32_t bytes, bool is_datagram);
+  void note_read(uint16_t port, uint64_t bytes, VirtualTime time);
+
+  void note_stream_read(uint16_t port, uint64_t bytes, VirtualTime time) {
+    if (load_.covers(time)) streams_.bytes_at(port).read += bytes;
+  }
 
   // The process says what it has carried. See ReporterLoadSample.
   void count_reporter(int process);
@@ -143,6 +152,7 @@ class GoodputMeter {
   Ring<Holds> holds_;                 // by time
   DatagramOwners* owners_ = nullptr;  // once there is anything to say
   StreamOwners streams_{arena_};
+  UnreadDatagrams unread_{arena_};
 
   // Last, beside what else every arrival touches.
   contract::Port& port_;

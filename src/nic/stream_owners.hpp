@@ -1,5 +1,5 @@
-// Which process's streams got how much in the load's period. A player's report is held against that, and a
-// helper that its script has started is no part of it.
+// Which process's streams got and read how much in the load's period. A player's report is held against that,
+// and a helper that its script has started is no part of it.
 //
 // A stream is of the process that last took its local port. Ports matter only once a second process has
 // opened a stream, so one that is not listed is the first's.
@@ -14,6 +14,10 @@ namespace slowlight::nic {
 
 class StreamOwners {
  public:
+  struct Bytes {
+    uint64_t came = 0, read = 0;  // in the period
+  };
+
   explicit StreamOwners(Arena& arena) : ports_(arena), others_(arena) {}
 
   // Returns whether the socket's port matters.
@@ -28,21 +32,15 @@ class StreamOwners {
     ports_[place].process = process;
   }
 
-  void count(uint16_t port, uint32_t bytes) {
-    if (ports_.empty()) [[likely]] {
-      first_.bytes += bytes;
-    } else {
-      count_by_port(port, bytes);
-    }
-  }
+  Bytes& bytes_at(uint16_t port) { return ports_.empty() ? first_.bytes : owner_at(port).bytes; }
 
   // Since it last asked.
-  uint64_t take_bytes_of(int process) { return std::exchange(owner(process).bytes, 0); }
+  Bytes take_bytes_of(int process) { return std::exchange(owner(process).bytes, {}); }
 
  private:
   struct Owner {
     int process = 0;
-    uint64_t bytes = 0;
+    Bytes bytes{};
   };
   struct Port {
     uint16_t port;
@@ -60,10 +58,10 @@ class StreamOwners {
     return others_[place];
   }
 
-  [[gnu::cold, gnu::noinline]] void count_by_port(uint16_t port, uint32_t bytes) {
+  [[gnu::cold, gnu::noinline]] Owner& owner_at(uint16_t port) {
     const size_t place = place_of(port);
     const bool is_listed = place != ports_.size() && ports_[place].port == port;
-    (is_listed ? owner(ports_[place].process) : first_).bytes += bytes;
+    return is_listed ? owner(ports_[place].process) : first_;
   }
 
   Owner first_;

@@ -20,6 +20,8 @@ constexpr uint64_t kHeadersDivisor = 10;   // headers and answers, which are tak
 
 uint64_t excess(uint64_t bytes, uint64_t over) { return bytes - std::min(over, bytes); }
 
+uint64_t distance(uint64_t a, uint64_t b) { return std::max(a, b) - std::min(a, b); }
+
 uint64_t share_of(uint64_t bytes, uint64_t part, uint64_t whole) {
   return part >= whole ? bytes : static_cast<uint64_t>(__uint128_t{bytes} * part / whole);
 }
@@ -145,7 +147,7 @@ uint64_t Loads::Host::misread(uint64_t read, size_t players, size_t programs) co
   uint64_t came = to_reporters + in_datagrams.value_or(0);
   if (players < 2 && programs > 1) came += excess(goodput, stream_goodput + others_goodput);
   if (programs < 2 && run_opaque != 0) came = goodput;
-  return std::max(came, read) - std::min(came, read);
+  return distance(came, read);
 }
 
 Loads::Loads(const OutputContext& context, const LoadPeriod& period)
@@ -170,8 +172,10 @@ void Loads::add_epoch(const Segment& records) {
     host_of(sample).late_in += sample.in_bytes;
     host_of(sample).late_out += sample.out_bytes;
   }
-  for (const ReporterLoadSample& sample : measurements_of<ReporterLoadSample>(records))
+  for (const ReporterLoadSample& sample : measurements_of<ReporterLoadSample>(records)) {
     host_of(sample).to_reporters += sample.bytes;
+    host_of(sample).read_by_reporters += sample.read_bytes;
+  }
   for (const ReceiptSample& sample : measurements_of<ReceiptSample>(records)) {
     host_of(sample).run_goodput += sample.bytes;
     host_of(sample).run_opaque += sample.opaque_bytes;
@@ -216,6 +220,21 @@ bool Loads::is_straddled(HostId host) const {
   });
 }
 
+uint64_t Loads::unseen_max(HostId id) const {
+  const Host& host = hosts_[id];
+  const VirtualTime stop = context().experiment.stop;
+  if (host.finished_to == host.due_to || stop == kNever) return 0;
+  const auto& settings = context().experiment.host.of(id);
+  const Period unseen =
+      period().measured.within({stop - settings.net.rx_delay - settings.spreads.rx_delay.most(), stop});
+  if (unseen.is_empty()) return 0;
+  __uint128_t rate_bps = 0;
+  for (const LinkId link : context().topology.links_of(node_of(id)))
+    rate_bps += context().topology.link(link).rate.bits_per_second;
+  const __uint128_t bytes = rate_bps * to_ns(unseen.length()) / 8'000'000'000;
+  return static_cast<uint64_t>(std::min<__uint128_t>(bytes, excess(host.under_way_to, host.carried())));
+}
+
 std::optional<std::string> Loads::read_reports() {
   const auto players = players_of(context().experiment);
   const auto programs = programs_of(context().experiment);
@@ -233,11 +252,14 @@ std::optional<std::string> Loads::read_reports() {
       rows->in_period = excess(host.goodput, *rows->framing);
     } else if (rows->framing) {
       late += host.misread(rows->in_period + *rows->framing, players[id].size(), programs[id]);
+    } else {
+      late += distance(host.to_reporters, host.read_by_reporters);
     }
     if (rows->in_run == 0) host.late = std::min(late, host.carried_max() - host.carried_min());
     host.reported_by_some = rows->in_period;
     if (have_all_reported(folder, players[id])) host.take_report(rows->in_period, rows->in_run);
   });
+  for (HostId id = 0; id < hosts_.size(); ++id) hosts_[id].late += unseen_max(id);
   const size_t id = std::ranges::find(is_bad, 1) - is_bad.begin();
   if (id == hosts_.size()) return std::nullopt;
   return fmt::format(

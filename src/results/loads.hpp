@@ -40,9 +40,9 @@ class Loads : public LoadFigures {
     std::optional<uint64_t> in_datagrams;  // without `reported`: by all its players of those
     bool is_apportioned = false;           // `reported` is the period's share of a report on the whole run
     bool is_straddled = false;
-    uint64_t late_in = 0, late_out = 0;  // see LateLoadSample
-    uint64_t to_reporters = 0;           // see ReporterLoadSample
-    uint64_t late = 0;                   // the most by which those have made its reports wrong
+    uint64_t late_in = 0, late_out = 0;                // see LateLoadSample
+    uint64_t to_reporters = 0, read_by_reporters = 0;  // see ReporterLoadSample
+    uint64_t late = 0;                                 // the most by which those have made its reports wrong
 
     void take_report(uint64_t in_period, uint64_t in_run);
     uint64_t misread(uint64_t read, size_t players, size_t programs) const;
@@ -60,6 +60,8 @@ class Loads : public LoadFigures {
   // `places` are those of its programs that play flows, and `folder` is the host's.
   virtual bool have_all_reported(const Path& folder, std::span<const uint32_t> places) const;
   virtual bool is_straddled(HostId host) const;  // by a pause, at an end of the period
+  virtual uint64_t unseen_max(
+      HostId host) const;  // bytes of the period that were still in rx_delay at `stop`
   bool is_in_doubt() const;
 
   std::vector<Host> hosts_;

@@ -244,7 +244,6 @@ struct OpaqueLoadSample {
 };
 
 // Of players' datagrams that came on one side of an end of that period, and left their sockets on the other.
-// Only the model's stack tells.
 struct LateLoadSample {
   using Plain = void;
   static constexpr const char* kKind = "load.late";
@@ -261,6 +260,7 @@ struct ReporterLoadSample {
 
   uint64_t host = 0;
   uint64_t bytes = 0;
+  uint64_t read_bytes = 0;  // what calls took from those streams in it
 };
 
 // All of a host's goodput in the epoch.

@@ -14,8 +14,9 @@ void mark_opener(const Node& file);
 void mark_writer(const Node& file, std::string_view bytes);
 
 // It has opened something that receives this IP protocol, and whose repeats no stack can see. With 0, that is
-// no socket. Returns whether the ports of such sockets matter: the host has players, and other programs.
-bool mark_datagram_user(uint32_t protocol);
+// no socket. Returns whether the ports of such sockets matter: the host has players, and other programs or
+// Linux's stack.
+bool mark_datagram_user(uint32_t protocol, bool is_linuxs = false);
 
 // It has opened a socket of TCP or SCTP. Returns whether its port matters: see nic::StreamOwners.
 bool mark_stream_user();
@@ -25,6 +26,10 @@ void mark_uncounted_sender();
 
 // After a call that may have given such a socket a port, or taken it away; and when it closes.
 void mark_port(File& socket, uint16_t port);
+
+// A call has taken one message from a player's UDP socket of Linux's, or bytes from any stream.
+void mark_datagram_read(const File& socket, uint64_t bytes);
+void mark_stream_read(uint16_t port, uint64_t bytes);
 
 // The running thread counts its new bytes there, for as long as the file is open. See contract::NewBytesRing.
 void watch_new_bytes(const File& file, uintptr_t ring);

@@ -16,10 +16,11 @@ bool HostGoodput::take(contract::Port& port, const Context& context, HostId host
   if (count > contract::Port::kReceiptsMax) return false;
   for (uint32_t i = 0; i < count; ++i) {
     const auto [start, bytes, flow] = read_once(port.receipts[i]);
-    if (!context.topology.can_send(flow.source) || flow.basis > contract::GoodputBasis::kReporters)
+    if (!context.topology.can_send(flow.source) || flow.basis > contract::GoodputBasis::kReadByReporter)
       return false;
-    if (flow.basis == contract::GoodputBasis::kReporters) {
-      totals_.reporters_bytes += bytes;
+    if (flow.basis >= contract::GoodputBasis::kToReporter) {
+      (flow.basis == contract::GoodputBasis::kToReporter ? totals_.to_reporters
+                                                         : totals_.read_by_reporters) += bytes;
       continue;
     }
     if (flow.basis >= contract::GoodputBasis::kLateIn) {
@@ -56,14 +57,14 @@ void HostGoodput::count_for_flow(const contract::GoodputWatch& watch, Period who
 void HostGoodput::close_epoch(const contract::Port& port, const Context& context, HostId host,
                               VirtualTime held_since, Segment& segment) {
   const auto [stream_bytes, opaque_bytes, load_bytes, stream_load_bytes, others, unknown, last_for_player,
-              late_in, late_out, reporters] = std::exchange(totals_, {});
+              late_in, late_out, came, read] = std::exchange(totals_, {});
   if (context.traffic) {
     add_measurement(segment, LoadSample{host, load_bytes});
     if (stream_load_bytes != 0 && port.config.program_count > 1)
       add_measurement(segment, StreamLoadSample{host, stream_load_bytes});
     if (others + unknown != 0) add_measurement(segment, OpaqueLoadSample{host, others, unknown});
     if (late_in + late_out != 0) add_measurement(segment, LateLoadSample{host, late_in, late_out});
-    if (reporters != 0) add_measurement(segment, ReporterLoadSample{host, reporters});
+    if (came + read != 0) add_measurement(segment, ReporterLoadSample{host, came, read});
     if (stream_bytes + opaque_bytes != 0)
       add_measurement(segment, ReceiptSample{host, stream_bytes + opaque_bytes, opaque_bytes});
   }

@@ -41,7 +41,8 @@ class HostGoodput {
     uint64_t stream_bytes = 0, opaque_bytes = 0, load_bytes = 0, stream_load_bytes = 0;
     uint64_t others_load_bytes = 0, unknown_load_bytes = 0;
     VirtualTime last_for_player;
-    uint64_t late_in_bytes = 0, late_out_bytes = 0, reporters_bytes = 0;
+    uint64_t late_in_bytes = 0, late_out_bytes = 0;
+    uint64_t to_reporters = 0, read_by_reporters = 0;
   };
 
   Totals totals_;  // of the epoch

@@ -6,6 +6,7 @@
 #include "runtime/fs/file_system.hpp"
 #include "runtime/guest_memory.hpp"
 #include "runtime/link/link.hpp"
+#include "runtime/sched/cores.hpp"
 #include "runtime/sched/host.hpp"
 #include "runtime/text.hpp"
 
@@ -29,6 +30,9 @@ std::span<const ProgramConfig> all_programs() {
 
 nic::GoodputMeter& goodput_meter() { return this_host().devices[0].nic.goodput(); }
 nic::DatagramOwners& datagram_owners() { return goodput_meter().owners(); }
+
+// A socket may close outside any thread.
+VirtualTime time_of_reader() { return current.thread ? time_reached(this_thread()) : now(); }
 
 void count_new_row(const NewBytesRing::Row& row) {
   const HostConfig& config = link::port().config;
@@ -59,13 +63,13 @@ void mark_writer(const Node& file, std::string_view bytes) {
   if (file.name == kCountersFile) leave_mark(JournalRecord::Kind::kAppend, kCountersByFile, bytes);
 }
 
-bool mark_datagram_user(uint32_t protocol) {
+bool mark_datagram_user(uint32_t protocol, bool is_linuxs) {
   if (!link::port().config.has_traffic) return false;
   const uint32_t program = this_process().program;
   const auto players = std::ranges::count(all_programs(), true, &ProgramConfig::plays_flows);
   if (datagram_owners().note_socket(program, all_programs()[program].plays_flows, protocol) && players > 1)
     leave_mark(JournalRecord::Kind::kCreate, kDatagramsByFile, {});
-  return players != 0 && goodput_meter().has_others();
+  return players != 0 && (goodput_meter().has_others() || is_linuxs);
 }
 
 bool mark_stream_user() {
@@ -83,8 +87,20 @@ void mark_port(File& socket, uint16_t port) {
     return;
   }
   const bool plays = socket.port_owner == File::PortOwner::kPlayer;
-  if (socket.noted_port != 0) datagram_owners().free_port(socket.noted_port, plays);
+  if (socket.noted_port == port) return;
+  if (socket.noted_port != 0) {
+    datagram_owners().free_port(socket.noted_port, plays);
+    if (!datagram_owners().is_players_port(socket.noted_port)) mark_datagram_read(socket, UINT64_MAX);
+  }
   if ((socket.noted_port = port) != 0) datagram_owners().take_port(port, plays);
+}
+
+void mark_datagram_read(const File& socket, uint64_t bytes) {
+  goodput_meter().note_read(socket.noted_port, bytes, time_of_reader());
+}
+
+void mark_stream_read(uint16_t port, uint64_t bytes) {
+  goodput_meter().note_stream_read(port, bytes, time_of_reader());
 }
 
 void watch_new_bytes(const File& file, uintptr_t ring) {

@@ -155,6 +155,8 @@ bool holds_already(const uint32_t* checked, uint32_t value) {
   if (!socket.find(fd)) return socket.pass_on();
   flags = socket->call_flags(flags);
   long received = 0;
+  uint64_t bytes = 0;
+  VirtualTime first_taken;
   while (received < count) {
     const auto header = (guest_headers + received).as<msghdr>();
     const long result = receive_message(*socket, header, sizeof(mmsghdr), flags & ~MSG_WAITFORONE);
@@ -166,13 +168,16 @@ bool holds_already(const uint32_t* checked, uint32_t value) {
         socket->defer_error(-result);
       break;
     }
-    ++received;
+    if (++received == 1) first_taken = now();
+    bytes += result;
     if (flags & MSG_WAITFORONE) flags |= MSG_DONTWAIT;
     if (deadline - now() <= kMessageTime) {
       deadline = now();
       break;
     }
   }
+  if (received != 0 && now() != first_taken && !(flags & MSG_PEEK)) [[unlikely]]
+    socket->note_slow_read(first_taken, bytes);
   if (guest_timeout && received != 0 && !write_time_left(guest_timeout, deadline)) return -EFAULT;
   return received;
 }

@@ -55,6 +55,9 @@ class Socket : public File {
   // recvmmsg met this errno after some messages, and leaves it for the next call.
   virtual void defer_error(int) {}
 
+  // A call began to take these bytes at that time, and its program sees them only now.
+  virtual void note_slow_read(VirtualTime /*taken*/, uint64_t /*bytes*/) {}
+
   long read(Buffers& buffers) final;
   long write(Buffers& buffers) final;
   long write_before_more(Buffers& buffers) final;

@@ -50,8 +50,8 @@ long sys_socket(int domain, int type, int protocol) {
   made->flags |= type & SOCK_NONBLOCK;
   if (!needs_no_report(domain, type & ~kTypeFlags, protocol)) mark_uncounted_sender();
   const int opaque = opaque_protocol(domain, type & ~kTypeFlags, protocol);
-  if (opaque != 0 && mark_datagram_user(opaque) && opaque == IPPROTO_UDP &&
-      (type & ~kTypeFlags) != SOCK_RAW) {
+  if (opaque != 0 && mark_datagram_user(opaque, made->kind == FileKind::kLinuxSocket) &&
+      opaque == IPPROTO_UDP && (type & ~kTypeFlags) != SOCK_RAW) {
     const bool plays = link::port().config.programs[this_process().program].plays_flows;
     made->port_owner = plays ? File::PortOwner::kPlayer : File::PortOwner::kOther;
   }

@@ -142,8 +142,12 @@ def test_a_pause_over_an_end_of_the_period_leaves_right_loads_or_none(lab, guest
 @pytest.mark.parametrize("changes, is_late", [
     ({"host": {"cpu": "counted"}}, True), ({"host": {"cpu": "counted"}, "stop": "500us"}, True), ({}, False),
     ({"host": {"rx_delay": "50us"}, "stop": "560us"}, True),
-    ({"host": {"rx_delay": "1us..100us"}, "stop": "610us"}, True)],
-    ids=["reads afterwards", "never reads", "keeps up", "gets them late", "gets them at drawn times"])
+    ({"host": {"rx_delay": "1us..100us"}, "stop": "610us"}, True),
+    ({"host": {"rx_delay": "50us"}, "stop": "500us"}, True),
+    ({"host": {"stack": "linux"}}, False), ({"host": {"stack": "linux", "call_cost": "20us"}}, True),
+    ({"host": {"stack": "linux", "call_cost": "20us"}, "stop": "500us"}, True)],
+    ids=["reads afterwards", "never reads", "keeps up", "gets them late", "gets them at drawn times", "never gets them",
+         "keeps up on Linux", "reads afterwards on Linux", "never reads on Linux"])
 def test_a_player_that_reads_late_gives_no_loads(lab, changes, is_late):
     output = lab.run(experiment(
         program("all", GUESTS / "transport", "{index}", "{flows}"), topology=fat_tree(1, 1, 4),
@@ -153,6 +157,38 @@ def test_a_player_that_reads_late_gives_no_loads(lab, changes, is_late):
     assert (output.summary["flows"]["carried_load"] is None, "" in cells) == (is_late, is_late)
     if not is_late:
         assert sum(map(int, cells)) == pytest.approx(total(output.table("goodput.csv")), rel=0.01)
+    slowlight("verify", output.path)
+
+
+def test_a_batch_that_is_read_across_the_periods_end_is_late(lab):
+    output = lab.run(experiment(
+        program("all", "transport", "{index}", "{flows}"), topology=fat_tree(1, 1, 4, rate="40Gbps"), seed=2,
+        traffic={"sizes": "2MB", "load": 0.9, "duration": "1ms"}, host={"packet_cost": "1us"}, stop="1500us",
+        measure={"goodput": "all", "interval": "100us", "to": "1100us"}))
+    loads = output.table("loads.csv")
+    lacking = total(output.table("goodput.csv")) - sum(int(row["carried_bytes"]) for row in loads)
+    assert 20_000 < lacking <= sum(int(row["late_bytes"]) for row in loads)
+
+
+@pytest.mark.parametrize("stack", ["model", "linux"])
+@pytest.mark.parametrize("is_late", [False, True])
+def test_an_own_tcp_player_that_reads_late_gives_no_load(lab, stack, is_late):
+    receive = f"""
+        import os, socket, time
+        peer = socket.create_server(("", 9)).accept()[0]
+        time.sleep({0.02 * is_late})
+        first, end = (int(os.environ["SLOWLIGHT_LOAD_%s_NS" % name]) for name in ("FROM", "TO"))
+        carried = 0
+        while data := peer.recv(1 << 16):
+            carried += len(data) * (first <= time.monotonic_ns() < end)
+        print(carried, file=open("carried.csv", "a"), flush=True)
+    """
+    send = "import socket; socket.create_connection(('h0', 9)).sendall(bytes(20_000))"
+    settings = listing(lab, [(1, 0, 30_000, 1000), (1, 0, 30_000, 6000)], "tcp", host={"stack": stack}, stop="50ms")
+    settings["programs"] = [python(0, receive + "    # {flows}"), python(1, send + "  # {flows}", start="2ms")]
+    output = lab.run(settings)
+    assert output.table("loads.csv")[0]["late_bytes"] == str(20_000 * is_late)
+    assert (output.summary["flows"]["carried_load"] is None) == is_late
     slowlight("verify", output.path)
 
 

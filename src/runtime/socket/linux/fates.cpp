@@ -157,8 +157,11 @@ void Fates::settle(uint32_t judged) {
 
 void Fates::end(const Packet& packet) {
   if (packet.drop) nic_.report_drop(packet.arrival, *packet.drop);
-  if (!packet.drop && !packet.is_in_stream)
+  if (!packet.drop && !packet.is_in_stream) {
     nic_.goodput().count_opaque(packet.payload.bearer, packet.payload.bytes);
+    nic_.goodput().note_unread(packet.payload.bearer, packet.payload.bytes,
+                               packet.fragment_offset.value_or(0) == 0);
+  }
   nic_.goodput().release(packet.arrival.time);
 }
 

@@ -166,7 +166,7 @@ void Library::finish_booting() {
 
 [[gnu::noinline]] void Library::take_count() {
   const auto instructions = static_cast<int64_t>(std::exchange(*kernel_.instructions, 0));
-  if (instructions != 0 && this_host().cores && !booting_) owe_for_kernel(instructions);
+  if (instructions != 0 && this_host().cores && !booting_ && !is_free_) owe_for_kernel(instructions);
 }
 
 bool Library::ask(int (*library_kernel::*question)()) {

@@ -68,6 +68,13 @@ class Library {
   // Likewise, with pointers that are all the runtime's.
   long call(long number, const CallWords& words) { return call_for_guest(number, words, {{0, UINT64_MAX}}); }
 
+  // Likewise, for a call that never waits, and which no program has asked for.
+  void call_for_free(long number, const CallWords& words) {
+    is_free_ = true;
+    call(number, words);
+    is_free_ = false;
+  }
+
   void interrupt(library_call& call);
 
   // Null for a call of the runtime's own.
@@ -116,6 +123,7 @@ class Library {
   library_kernel& kernel_;
   Card& card_;
   bool booting_ = true;
+  bool is_free_ = false;               // within call_for_free()
   bool has_stopped_a_caller_ = false;  // the kernel has, by a signal, and the call is yet to be interrupted
   const bool is_counted_ = current.host->port->config.cpu.is_counted();
   Timer timer_ = Timer::calling<&Library::on_timer>(this);

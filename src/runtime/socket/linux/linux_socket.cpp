@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 
 #include "runtime/fd/descriptors.hpp"
+#include "runtime/player_marks.hpp"
 #include "runtime/sched/host.hpp"
 #include "runtime/sched/program_priority.hpp"
 #include "runtime/socket/linux/linux_stack.hpp"
@@ -23,15 +24,22 @@ bool is_write(long number) {
   return number == __NR_writev || number == __NR_sendto || number == __NR_sendmsg || number == __NR_sendmmsg;
 }
 
+bool takes_data(long number, const CallWords& words) {
+  if (number != __NR_recvfrom && number != __NR_recvmsg && number != __NR_recvmmsg)
+    return number == __NR_readv;
+  return (words[number == __NR_recvmsg ? 2 : 3] & (MSG_PEEK | MSG_ERRQUEUE)) == 0;
+}
+
 int tos_option(int level) { return level == SOL_IP ? IP_TOS : IPV6_TCLASS; }
 
 class LinuxSocket final : public File {
  public:
-  LinuxSocket(int fd, uint8_t program_tos, bool orders_writes)
+  LinuxSocket(int fd, uint8_t program_tos, bool orders_writes, bool is_stream)
       : File(FileKind::kLinuxSocket, O_RDWR),
         descriptor_(arena().create<KernelDescriptor>(fd, this)),
         program_tos_(program_tos),
-        orders_writes_(orders_writes) {
+        orders_writes_(orders_writes),
+        is_stream_(is_stream) {
     library().call(LIBRARY_WATCH, words_of(fd, descriptor_, &watched_));
   }
 
@@ -76,7 +84,7 @@ class LinuxSocket final : public File {
   int kernel_descriptor() const override { return descriptor_ ? descriptor_->fd : -1; }
 
   void read_kernel_name(void* address, uint32_t bytes) override {
-    if (descriptor_) library().call(__NR_getsockname, words_of(descriptor_->fd, address, &bytes));
+    if (descriptor_) library().call_for_free(__NR_getsockname, words_of(descriptor_->fd, address, &bytes));
   }
 
   void linger() override {
@@ -127,8 +135,24 @@ class LinuxSocket final : public File {
 
   long forward(long number, CallWords words, OwnMemory own = {}) {
     words[0] = descriptor_->fd;
-    return library().call_for_guest(number, words, own, nonblocking(), program_tos_,
-                                    orders_writes_ && is_write(number) ? &written_until_ : nullptr);
+    const long result =
+        library().call_for_guest(number, words, own, nonblocking(), program_tos_,
+                                 orders_writes_ && is_write(number) ? &written_until_ : nullptr);
+    if (result >= 0 && takes_data(number, words) && (is_stream_ || port_owner == PortOwner::kPlayer))
+      mark_reads(number, words, result);
+    return result;
+  }
+
+  void mark_reads(long number, const CallWords& words, long result) const {
+    const auto mark = [&](uint64_t bytes) {
+      is_stream_ ? mark_stream_read(noted_port, bytes) : mark_datagram_read(*this, bytes);
+    };
+    if (number != __NR_recvmmsg) return mark(result);
+    for (long i = 0; i < result; ++i) {
+      uint32_t bytes = 0;
+      if (read_guest(bytes, (GuestPtr<mmsghdr>(words[1]) + i).as<uint32_t>(offsetof(mmsghdr, msg_len))))
+        mark(bytes);
+    }
   }
 
   long transfer(long number, const Buffers& buffers) {
@@ -144,8 +168,10 @@ class LinuxSocket final : public File {
       descriptors().give_back(new_fd);
       return fd;
     }
-    auto* accepted = new LinuxSocket(static_cast<int>(fd), program_tos_, orders_writes_);
+    auto* accepted = new LinuxSocket(static_cast<int>(fd), program_tos_, orders_writes_, is_stream_);
     accepted->asked_tos_ = asked_tos_;
+    accepted->port_owner = port_owner;
+    accepted->noted_port = noted_port;
     if (program_tos_ != 0) {  // SCTP's does not inherit it
       accepted->write_tos(SOL_IP, asked_tos_[0]);
       if (link::port().config.has_ipv6) accepted->write_tos(SOL_IPV6, asked_tos_[1]);
@@ -181,6 +207,7 @@ class LinuxSocket final : public File {
   uint8_t program_tos_;
   std::array<uint8_t, 2> asked_tos_{};  // for IPv4 and IPv6
   bool orders_writes_;
+  bool is_stream_;  // of TCP or SCTP
   VirtualTime written_until_;
 };
 
@@ -193,7 +220,9 @@ long LinuxStack::make_socket(int domain, int type, int protocol, File*& made) {
   const long fd = library.call(__NR_socket, words_of(domain, type, protocol));
   if (fd < 0) return fd;
   const uint8_t tos = is_inet || domain == AF_PACKET ? program_priority() << 5 : 0;
-  auto* socket = new LinuxSocket(static_cast<int>(fd), tos, type == SOCK_STREAM && this_host().is_counted);
+  auto* socket = new LinuxSocket(
+      static_cast<int>(fd), tos, type == SOCK_STREAM && this_host().is_counted,
+      is_inet && (type == SOCK_STREAM || (type == SOCK_SEQPACKET && protocol == IPPROTO_SCTP)));
   if (is_inet && tos != 0) socket->write_tos(SOL_IP, 0);
   if (domain == AF_INET6 && tos != 0 && link::port().config.has_ipv6) socket->write_tos(SOL_IPV6, 0);
   made = socket;

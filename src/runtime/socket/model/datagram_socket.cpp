@@ -213,4 +213,18 @@ void DatagramSocket::name_sender(const Datagram& datagram, SocketAddress& from) 
   format_sender(datagram, 0, from);
 }
 
+[[gnu::noinline]] void DatagramSocket::take_slowly(const Incoming& message, uint32_t packets,
+                                                   size_t whole_bytes) {
+  const bool takes = !(message.flags & MSG_PEEK), is_from_link = !endpoint_.queue().front().loopback;
+  const VirtualTime taken = now();
+  for (uint32_t i = 0; takes && i < packets; ++i) endpoint_.pop();
+  charge_packets(packets, 0, message.data.done());
+  if (takes && is_from_link) note_slow_read(taken, whole_bytes);
+}
+
+[[gnu::noinline]] void DatagramSocket::note_slow_read(VirtualTime taken, uint64_t bytes) {
+  nic::GoodputMeter& meter = endpoint_.ip().nic().goodput();
+  if (endpoint_.carries_flows() && meter.is_read_late(taken, now())) meter.count_late(taken, bytes);
+}
+
 }  // namespace slowlight::runtime

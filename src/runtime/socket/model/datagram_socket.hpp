@@ -19,6 +19,7 @@ class DatagramSocket : public InetSocket {
   bool take_news_of_room() override { return std::exchange(lacked_room_, false); }
   long ioctl(uint32_t request, uintptr_t argument) final;
   void defer_error(int error) final;
+  void note_slow_read(VirtualTime taken, uint64_t bytes) final;
 
   const DatagramEndpoint& endpoint() const { return endpoint_; }
 
@@ -116,13 +117,15 @@ class DatagramSocket : public InetSocket {
 
   // Removes so many packets unless the call only peeks, and gives its result.
   long finish_receive(Incoming& message, uint32_t packets, size_t whole_bytes, long error) {
-    if (!(message.flags & MSG_PEEK)) {
+    if (stack().costs_time() || message.flags & MSG_PEEK) [[unlikely]] {
+      take_slowly(message, packets, whole_bytes);
+    } else {
       for (uint32_t i = 0; i < packets; ++i) endpoint_.pop();
     }
-    charge_packets(packets, 0, message.data.done());
     return error != 0 ? error : message.flags & MSG_TRUNC ? whole_bytes : message.data.done();
   }
 
+  void take_slowly(const Incoming& message, uint32_t packets, size_t whole_bytes);
   long receive_report(Incoming& message);
 
   bool send_shut_ = false;

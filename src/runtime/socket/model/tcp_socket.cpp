@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "runtime/player_marks.hpp"
 #include "runtime/signal/signals.hpp"
 
 namespace slowlight::runtime {
@@ -277,10 +278,16 @@ bool TcpSocket::write_piece(Buffers& data, size_t bytes) {
   return -EPIPE;
 }
 
+[[gnu::noinline]] void TcpSocket::mark_read(size_t bytes) const {
+  if (connection_ && stack().ip().is_local(connection_->remote.ip)) return;
+  mark_stream_read(connection_ ? connection_->local.port : last_port_, bytes);
+}
+
 [[gnu::hot, gnu::flatten]] long TcpSocket::receive(Incoming& message) {
   if (message.flags & MSG_ERRQUEUE) return -EAGAIN;
   if (message.flags & MSG_OOB) return -EINVAL;
   const long result = receive_data(message);
+  if (result > 0 && !(message.flags & MSG_PEEK)) mark_read(result);
   if (tells_unread_ && result >= 0 && connection_) {
     const tcp::ReceiveQueue& queue = connection_->received();
     // The end of the stream counts as one byte, so that the reader comes back for it.

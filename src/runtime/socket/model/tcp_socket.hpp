@@ -47,6 +47,7 @@ class TcpSocket final : public InetSocket {
   bool write_piece(Buffers& data, size_t bytes);
   long send_error(int flags);
   long receive_data(Incoming& message);
+  void mark_read(size_t bytes) const;
   long read_what_came(Incoming& message);
 
   long set_tcp_number(int name, int number);
