@@ -5,4 +5,4 @@
 - **Cause:** The refusal took `host.rdma` to mean that the flows are played over RDMA.
 - **Fix:** It is made after the programs are read, and holds for each bundled player but `rdma` that gets such a flow. What an own player uses cannot be known before it runs. If it is quicker than `internal_rate`, the failure now names this cause.
 - **Test:** `test_impossible_flows_are_refused` in `tests/e2e/traffic/test_several_nics.py`.
-- **Cost:** An own player over sockets still passes if its inside flows are so small that its calls take longer than `internal_rate` does.
+- **Cost:** None. It left [an own player's tiny flows](tiny-flows-inside-a-linux-host-pass.md).

@@ -112,6 +112,7 @@ void HostNics::run_apart(VirtualTime from, VirtualTime until) {
 }
 
 void HostNics::pass_inside(VirtualTime time, const Outgoing& packet) {
+  first_passed_inside_ = std::min(first_passed_inside_, time);
   Frames& frames = bus_.common.frames;
   if (const uint32_t index = index_of(packet.destination);
       host_of(packet.destination) == host_ && index < nics_.size()) {
@@ -155,7 +156,7 @@ bool HostNics::take_packet(VirtualTime start, Outgoing packet, ByteView bytes) {
 
 void HostNics::serialize(auto& archive, const std::function<void(Outgoing&)>& serialize_body) {
   archive(bus_.events, bus_.commands, bus_.pauses, bus_.digest, bus_.counts, bus_.exhausted_pairs,
-          bus_.sequence, bus_.inner, of_sockets_);
+          bus_.sequence, bus_.inner, of_sockets_, first_passed_inside_);
   for (auto& [start, packet] : of_sockets_) serialize_body(packet);
   for (Nic& nic : nics_) {
     nic.serialize(archive);

@@ -52,6 +52,7 @@ class HostNics {
   uint64_t digest() const { return bus_.digest; }
   const contract::TransportCounts& counts(uint32_t nic) const { return bus_.counts[nic]; }
   uint64_t exhausted_pairs() const { return bus_.exhausted_pairs; }
+  VirtualTime first_passed_inside() const { return first_passed_inside_; }
   uint64_t retransmissions(uint32_t nic = 0) const { return counts(nic).retransmissions; }
 
   // Nearly all that a run touches is cold. Each step starts the misses that the one before has shown the way
@@ -78,6 +79,7 @@ class HostNics {
   Period host_turn_;
   VirtualTime in_order_at_ = kNever;  // a picosecond that has begun in order ends so
   VirtualTime failed_at_ = kNever;    // of a NIC that ran apart
+  VirtualTime first_passed_inside_ = kNever;
   HostId host_;
   uint32_t count_;
   Bus bus_;

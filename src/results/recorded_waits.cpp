@@ -83,8 +83,10 @@ void RecordedWaits::note_faults(const Segment& records) {
     return drop.time >= crowded_from_ ||
            (drop.reason != DropReason::kQueueFull && drop.reason < DropReason::kSocketFull);
   });
+  for (const ExhaustedPairs& pairs : measurements_of<ExhaustedPairs>(records))
+    reports_.at(pairs.host).has_given_up = true;
   may_fault_hold_ =
-      end_ >= crowded_from_ &&
+      end_ >= std::min(crowded_from_, slowed_from_) &&
       (records.packets_queued != 0 ||
        std::ranges::any_of(records.links, [](const LinkAudit& link) { return link.on_wire.packets != 0; }));
 }
@@ -145,16 +147,16 @@ void RecordedWaits::count_reports(const Flow& flow, VirtualTime done) {
   const HostId named = reporter(flow, traffic_.completion);
   ++reports_[named].own;
   HostReports& other = reports_[named == host_of(flow.src) ? host_of(flow.dst) : host_of(flow.src)];
-  if (!flow.is_inside() && done < other.first_other_done) other = {other.own, flow.id, done, named};
+  if (!flow.is_inside() && done < other.first_other_done)
+    other = {other.own, flow.id, done, named, other.has_given_up};
 }
 
 // A player that reports only the end that traffic.completion names would look like a transport that stalls.
 std::optional<std::string> RecordedWaits::find_one_ended(Duration silence) const {
   for (HostId host = 0; is_stuck_ && host < reports_.size(); ++host) {
-    const auto& [own, flow, done, peer] = reports_[host];
-    if (flow == kNoFlow) continue;
-    const Duration undisturbed =
-        std::min(end_, slowed_from_) - done - time_lost_by(host) - time_lost_by(peer);
+    const auto& [own, flow, done, peer, has_given_up] = reports_[host];
+    if (flow == kNoFlow || (has_given_up && silence != 0ns)) continue;
+    const Duration undisturbed = end_ - done - time_lost_by(host) - time_lost_by(peer);
     if ((silence == 0ns ? end_ - done : undisturbed) <
         std::max(silence, 100 * context_.experiment.base_round_trip))
       continue;

@@ -69,6 +69,8 @@ class RecordedWaits final : public WaitFigures {
     FlowId first_other = kNoFlow;  // the earliest of which it is the other end
     VirtualTime first_other_done = kNever;
     HostId first_peer = 0;
+    bool has_given_up =
+        false;  // a queue pair has run out of retries, as it can on a slowed link that drops nothing
   };
 
   bool has_crashed_by(HostId host, VirtualTime time);
@@ -102,7 +104,7 @@ class RecordedWaits final : public WaitFigures {
   std::vector<Row> rows_;                 // not yet written
   std::vector<HostReports> reports_;      // by host, if any flow waits
   bool is_stuck_ = false;                 // a flow was never released
-  VirtualTime slowed_from_ = kNever;      // from then on, a sender may give up though nothing is dropped
+  VirtualTime slowed_from_ = kNever;      // from then on, a fault may hold packets, but drops none
   VirtualTime crowded_from_ = kNever;     // from then on, a fault may fill a queue or a socket
   bool has_fault_struck_ = false;         // it may have cost a packet
   bool may_fault_hold_ = false;           // one that is still under way

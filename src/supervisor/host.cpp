@@ -202,6 +202,8 @@ bool Host::take_journal(ByteView journal) {
   const auto delivered = [&](VirtualTime time) {
     return packets_.payload_delivered_by(time) + (rdma_ ? rdma_->payload_placed_by(time) : 0);
   };
+  if (rdma_ && context_.experiment.host.of(id_).kernel)
+    output_.times_inside_from = rdma_->first_passed_inside();
   const auto problem = output_.read(journal, interval_.end, delivered, context_);
   if (problem) fail_at(problem->time, problem->reason, {});
   return !problem;

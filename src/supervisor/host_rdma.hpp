@@ -51,6 +51,7 @@ class HostRdma final : private rdma::Observer {
   bool take_lists(const Interval& interval, std::vector<Sent>& departures);
   void end_activation();
 
+  VirtualTime first_passed_inside() const { return nics_.first_passed_inside(); }
   uint64_t payload_placed_by(VirtualTime time) const { return nics_.events().placed_by(time, staged_); }
 
   // ---- Between runs.

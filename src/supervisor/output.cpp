@@ -107,6 +107,13 @@ std::optional<std::string> HostOutput::read_completions(ByteView rows, VirtualTi
   std::optional<std::string> reason =
       completions_.feed(*context.traffic, context.topology, rows, now, delivered, reports);
   for (const FlowReport& report : reports) {
+    if (report.is_inside && now < times_inside_from) {
+      return fmt::format(
+          "h{} reported flow {}, between two of its NICs, though RDMA had passed nothing between them. "
+          "Linux's "
+          "stack would carry it in no time. Use the model's stack, or play it over RDMA",
+          host_, report.flow);
+    }
     if (report.done > end) continue;
     flows_done_.push_back({report.flow, report.done});
     flows_done_sum_ += mix(report.flow, to_ps(report.done));

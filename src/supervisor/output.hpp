@@ -46,6 +46,9 @@ class HostOutput {
 
   uint64_t digest() const { return mix(files_hash_, drops_hash_); }
 
+  // Linux's sockets carry a flow inside the host in no time. So none is done before RDMA has passed anything.
+  VirtualTime times_inside_from;
+
   // Follows close_epoch().
   void serialize(auto& archive) {
     archive(files_hash_, drops_hash_, last_write_, bytes_at_last_write_, last_report_, completions_);

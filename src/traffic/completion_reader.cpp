@@ -98,7 +98,7 @@ std::optional<std::string> CompletionReader::read_row(const Traffic& traffic, co
   if (due_from != host_ || !is_first) return {};
   reported_ += traffic.awaits(flow);
   reports.push_back({flow.id, time_from_ns(static_cast<int64_t>(*done_ns) - traffic.clock_ns(kTimeZero)),
-                     traffic.awaits(flow)});
+                     traffic.awaits(flow), flow.is_inside()});
   return {};
 }
 

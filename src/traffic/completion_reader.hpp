@@ -19,6 +19,7 @@ struct FlowReport {
   FlowId flow = 0;
   VirtualTime done;
   bool is_awaited = true;  // see TrafficSettings::awaits
+  bool is_inside = false;
 };
 
 // The end of a sentence about a report.

@@ -125,6 +125,14 @@ def test_impossible_flows_are_refused(lab, traffic, host, words):
     assert words in lab.run(servers("planes", bundled, traffic=traffic, host=host), status=2).process.stderr
 
 
+def test_a_tiny_flow_inside_a_linux_host_is_refused_unless_rdma_carries_it(lab):
+    settings = {"traffic": listed(lab, "0,0,1,100000,0,1"), "host": {"stack": "linux", "rdma": {}}}
+    own = shell(0, "sleep 0.001; echo 0,900000 >> completions.csv # {flows}")
+    assert "play it over RDMA" in lab.run(servers("rack", own, **settings), status=1).summary["reason"]
+    bundled = program("all", "rdma", "{index}", "{flows}")
+    assert lab.run(servers("rack", bundled, **settings)).summary["flows"]["finished"] == 1
+
+
 def test_simais_hosts_use_their_nvswitch_within_a_server_and_the_network_beyond(lab):
     links = [f"{gpu} {4 + gpu // 2} 1600Gbps 0.00005ms 0\n{gpu} 6 200Gbps 0.001ms 0\n" for gpu in range(4)]
     (lab.inputs / "topology.txt").write_text("7 2 2 1 8 H100\n4 5 6\n" + "".join(links))

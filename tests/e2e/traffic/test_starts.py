@@ -303,7 +303,7 @@ def test_a_player_that_never_reads_the_file_fails_the_run_by_name(lab, code):
 @pytest.mark.parametrize("faults", [
     [], [{"link": "h0<>tor0", "down": True, "at": "1500ms", "until": "1501ms"}],
     [{"host": 0, "pause": True, "at": "1500ms", "until": "1501ms"}],
-    [{"link": "h0<>tor0", "rate": "1Gbps", "at": "3s"}]])
+    [{"link": "h0<>tor0", "rate": "1Gbps", "at": "3s"}], [{"link": "h0<>tor0", "rate": "1Gbps"}]])
 def test_a_player_that_reports_only_one_end_fails_the_run_by_name(lab, faults):
     code = 'open(os.environ["SLOWLIGHT_STARTS"]); sock.recv(1); time.sleep(1e-3); send(1)'
     output = by_hand(lab, code, 1, "time.sleep(1); send(0); sock.recv(1); report(0)", completion="sender",
