@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "base/time.hpp"
+#include "base/period.hpp"
 
 namespace slowlight::contract {
 
@@ -21,9 +21,28 @@ struct CallTimes {
   Duration saturated{};  // of `working`: see runtime/sched/call_meter.hpp
 };
 
+// Two periods that cover all those that were added, on either side of the longest gap between them.
+struct Cover {
+  Period early{.to = kTimeZero}, late = early;
+
+  void add(Period more) {
+    if (early.is_empty()) {
+      *this = {more, {more.to, more.to}};
+    } else if (more.from - late.to > late.from - early.to) {
+      *this = {{early.from, late.to}, more};
+    } else {
+      late.to = std::max(late.to, more.to);
+    }
+  }
+  Duration length_within(Period other) const {
+    return early.within(other).length() + late.within(other).length();
+  }
+};
+
 struct MeteredTimes {
   CallTimes calls;
   Duration pressed{};  // see runtime/sched/call_meter.hpp
+  Cover strain;        // of when it was pressed or saturated
 };
 
 }  // namespace slowlight::contract

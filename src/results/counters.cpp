@@ -60,6 +60,7 @@ void Counters::add_epoch(const CommittedEpoch& epoch) {
     if (host >= hosts_.size()) throw Error("a segment counts for an unknown host");
     pressed_[host] = time;
   }
+  for (const auto& [host, when] : measurements_of<StrainedHost>(epoch.records)) strains_[host] = when;
   for (const auto& [host, nic, counts] : measurements_of<RdmaCounts>(epoch.records))
     rows_[place_of(host, nic)].rdma = counts;
   for (const auto& [node, bytes] : measurements_of<QueuePeaks>(epoch.records)) {
@@ -158,12 +159,17 @@ double Counters::share_held_back(HostId host, const HostFlows& flows) const {
   bool has_overflowed = false;
   for (uint32_t nic = 0; nic < context_.topology.host_nics(); ++nic)
     has_overflowed |= rows_[place_of(host, nic)].drops[static_cast<size_t>(DropReason::kSocketFull)] != 0;
-  const double saturated = std::min(calls.saturated / time, 1.0);
+  const auto strain = strains_.find(host);
+  const Duration most = strain == strains_.end() || flows.from == kNever
+                            ? flows.time
+                            : strain->second.length_within({flows.from, flows.until});
+  const double saturated = std::min(std::min(calls.saturated, most) / time, 1.0);
   if (saturated >= 0.1 || (has_overflowed && saturated > 0)) return saturated;
 
   constexpr Duration kQuietEnd = 100us;  // a run goes on so long after its last flow
   const Duration without_flows = std::max(end_ - kQuietEnd, flows.until) - kTimeZero - flows.time;
-  const double working_min = std::min(std::max(calls.working - without_flows, pressed_[host]) / time, 1.0);
+  const double working_min =
+      std::min(std::max(calls.working - without_flows, std::min(pressed_[host], most)) / time, 1.0);
   const double link_use = 8 * static_cast<double>(std::max(flows.bytes_sent, flows.bytes_received)) /
                           time.count() /
                           static_cast<double>(context_.topology.uplink(nic_of(host)).rate.bits_per_second);

@@ -2,6 +2,8 @@
 // not.
 #pragma once
 
+#include <map>
+
 #include "results/host_flows.hpp"
 #include "results/measurements.hpp"
 #include "results/program_counters.hpp"
@@ -46,7 +48,8 @@ class Counters final : public Output {
   std::vector<Row> rows_;  // by node, and then by NIC if hosts have several
   std::vector<HostCounts> hosts_;
   std::vector<Duration> pressed_ = std::vector<Duration>(hosts_.size());
-  std::optional<ProgramCounters> programs_;  // once the run has ended
+  std::map<uint64_t, contract::Cover> strains_;  // by host; earlier models recorded none
+  std::optional<ProgramCounters> programs_;      // once the run has ended
   VirtualTime end_;
 };
 

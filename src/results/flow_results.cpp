@@ -253,6 +253,7 @@ void FlowResults::add_flow_time(const Flow& flow, VirtualTime due, VirtualTime d
   for (const HostId host : {host_of(flow.src), host_of(flow.dst)}) {
     HostFlows& own = by_host_[host];
     own.time += std::max(done - std::max(due, own.until), Duration{});
+    own.from = std::min(own.from, due);
     own.until = std::max(own.until, done);
   }
   by_host_[host_of(flow.src)].bytes_sent += flow.bytes;

@@ -137,6 +137,15 @@ struct PressedHost {
   Duration time{};
 };
 
+// When it was pressed or saturated. Left out if it never was.
+struct StrainedHost {
+  using Plain = void;
+  static constexpr const char* kKind = "counts.strained";
+
+  uint64_t host = 0;
+  contract::Cover when;
+};
+
 // HostCounts' like for an RDMA NIC. Left out while it is nothing.
 struct RdmaCounts {
   using Plain = void;

@@ -312,6 +312,8 @@ void Host::close_epoch(Segment& segment) {
   add_measurement(segment, counts);
   if (const Duration pressed = read_once(port_.call_times.pressed); pressed != 0ns)
     add_measurement(segment, PressedHost{id_, pressed});
+  if (const contract::Cover strain = read_once(port_.call_times.strain); !strain.early.is_empty())
+    add_measurement(segment, StrainedHost{id_, strain});
   goodput_.close_epoch(port_, context_, id_, doze_ ? doze_->held_since() : kNever, segment);
   output_.close_epoch(segment);
 }

@@ -62,7 +62,7 @@ class CallMeter {
     const Duration stretch = now - std::exchange(since_, kNever);
     times_.working += stretch;
     if (activity_.packets >= kPacketsOfSaturationMin) [[unlikely]]
-      times_.saturated += time_behind(stretch);
+      note_long_stretch({now - stretch, now});
   }
 
   [[gnu::noinline]] void end_polling(VirtualTime from, VirtualTime now) {
@@ -79,6 +79,7 @@ class CallMeter {
 
   const contract::CallTimes& times() const { return times_; }  // up to the last rest
   Duration pressed() const { return pressed_; }
+  const contract::Cover& strain() const { return strain_; }
 
  private:
   static constexpr uint32_t kPacketsOfSaturationMin = nic::Overflows::kPacketsMin;
@@ -99,12 +100,20 @@ class CallMeter {
     const Duration work = std::max(times_.working - spell_.working_before, spell_.interrupts);
     const Duration time = now - spell_.start;
     if (spell_.activity.packets != 0 && 3 * work >= 2 * time && !may_have_spun() &&
-        had_room(spell_.activity, time))
+        had_room(spell_.activity, time)) {
       pressed_ += work;
+      strain_.add({spell_.start, now});
+    }
     spell_ = {.start = now, .working_before = times_.working};
   }
 
-  [[gnu::noinline]] Duration time_behind(Duration stretch) const {
+  [[gnu::noinline]] void note_long_stretch(Period stretch) {
+    const Duration behind = time_behind(stretch.length());
+    times_.saturated += behind;
+    if (behind != Duration{}) strain_.add(stretch);
+  }
+
+  Duration time_behind(Duration stretch) const {
     if (may_have_spun()) return activity_.has_overflowed ? overflows_.total() : Duration{};
     return activity_.has_overflowed || had_room(activity_, stretch) ? stretch : Duration{};
   }
@@ -125,6 +134,7 @@ class CallMeter {
   Spell spell_;
   Duration pressed_{};
   const nic::Overflows& overflows_;
+  contract::Cover strain_;
 };
 
 }  // namespace slowlight::runtime

@@ -10,7 +10,7 @@ namespace slowlight::runtime {
 namespace {
 
 [[gnu::noinline, gnu::cold]] void publish_call_times(Host& host) {
-  host.port->call_times = {host.meter.times(), host.meter.pressed()};
+  host.port->call_times = {host.meter.times(), host.meter.pressed(), host.meter.strain()};
 }
 
 }  // namespace
