@@ -13,19 +13,22 @@ namespace {
   host.port->call_times = {host.meter.times(), host.meter.pressed(), host.meter.strain()};
 }
 
+[[gnu::noinline, gnu::cold]] void terminate(Host& host) {
+  const Port& port = *host.port;
+  host.terminated = true;
+  host.limit = port.horizon;
+  host.core.advance_to(std::max(host.core.now(), port.terminate));
+  terminate_programs();
+  note_useful_call();
+  host.meter.rest(host.core.now());
+  publish_call_times(host);
+}
+
 }  // namespace
 
 [[gnu::noinline, gnu::hot]] void reach_limit(Host& host, VirtualTime next_work) {
   Port& port = *host.port;
-  if (!host.terminated && port.terminate < port.horizon) {
-    host.terminated = true;
-    host.limit = port.horizon;
-    host.core.advance_to(std::max(host.core.now(), port.terminate));
-    terminate_programs();
-    note_useful_call();
-    host.meter.rest(host.core.now());
-    return publish_call_times(host);
-  }
+  if (!host.terminated && port.terminate < port.horizon) return terminate(host);
   if (host.terminated && host.rdma) {
     // Its NICs cut the grace into many turns, and may wake it up to the last.
     next_work = std::max(port.horizon, std::min(next_work, port.terminate + Port::kGrace - Duration{1}));

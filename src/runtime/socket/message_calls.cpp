@@ -146,6 +146,14 @@ bool holds_already(const uint32_t* checked, uint32_t value) {
   return sent;
 }
 
+[[gnu::cold, gnu::noinline]] void note_slow_batch(Socket& socket, GuestPtr<mmsghdr> guest_headers, long count,
+                                                  int flags, VirtualTime first_taken) {
+  if (flags & MSG_PEEK) return;
+  uint64_t bytes = 0;
+  for (long i = 0; i < count; ++i) bytes += length_of_message(guest_headers + i);
+  socket.note_slow_read(first_taken, bytes);
+}
+
 // As in Linux, the timeout is looked at only after each message.
 [[gnu::hot, gnu::flatten]] long sys_recvmmsg(int fd, GuestPtr<mmsghdr> guest_headers, uint32_t count,
                                              int flags, GuestPtr<timespec> guest_timeout) {
@@ -155,8 +163,7 @@ bool holds_already(const uint32_t* checked, uint32_t value) {
   if (!socket.find(fd)) return socket.pass_on();
   flags = socket->call_flags(flags);
   long received = 0;
-  uint64_t bytes = 0;
-  VirtualTime first_taken;
+  VirtualTime first_taken = kNever;
   while (received < count) {
     const auto header = (guest_headers + received).as<msghdr>();
     const long result = receive_message(*socket, header, sizeof(mmsghdr), flags & ~MSG_WAITFORONE);
@@ -168,16 +175,15 @@ bool holds_already(const uint32_t* checked, uint32_t value) {
         socket->defer_error(-result);
       break;
     }
-    if (++received == 1) first_taken = now();
-    bytes += result;
+    ++received;
+    first_taken = std::min(first_taken, now());
     if (flags & MSG_WAITFORONE) flags |= MSG_DONTWAIT;
     if (deadline - now() <= kMessageTime) {
       deadline = now();
       break;
     }
   }
-  if (received != 0 && now() != first_taken && !(flags & MSG_PEEK)) [[unlikely]]
-    socket->note_slow_read(first_taken, bytes);
+  if (first_taken < now()) note_slow_batch(*socket, guest_headers, received, flags, first_taken);
   if (guest_timeout && received != 0 && !write_time_left(guest_timeout, deadline)) return -EFAULT;
   return received;
 }

@@ -24,6 +24,12 @@ inline constexpr LongDuration kNoTimeout = std::chrono::seconds(INT64_MAX / 250 
 // ever.
 inline constexpr Duration kMessageTime = 1us;
 
+// What recvmmsg has stored there.
+inline uint32_t length_of_message(GuestPtr<mmsghdr> header) {
+  uint32_t bytes = 0;
+  return read_guest(bytes, header.as<uint32_t>(offsetof(mmsghdr, msg_len))) ? bytes : 0;
+}
+
 class Socket : public File {
  public:
   // Null if `file` is no socket, or is one of Linux's.

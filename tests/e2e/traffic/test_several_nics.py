@@ -127,7 +127,7 @@ def test_impossible_flows_are_refused(lab, traffic, host, words):
 
 def test_a_tiny_flow_inside_a_linux_host_is_refused_unless_rdma_carries_it(lab):
     settings = {"traffic": listed(lab, "0,0,1,100000,0,1"), "host": {"stack": "linux", "rdma": {}}}
-    own = shell(0, "sleep 0.001; echo 0,900000 >> completions.csv # {flows}")
+    own = shell(0, "sleep 0.001; echo 0,1000000900000 >> completions.csv # {flows}")
     assert "play it over RDMA" in lab.run(servers("rack", own, **settings), status=1).summary["reason"]
     bundled = program("all", "rdma", "{index}", "{flows}")
     assert lab.run(servers("rack", bundled, **settings)).summary["flows"]["finished"] == 1

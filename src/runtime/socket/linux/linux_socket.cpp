@@ -148,11 +148,7 @@ class LinuxSocket final : public File {
       is_stream_ ? mark_stream_read(noted_port, bytes) : mark_datagram_read(*this, bytes);
     };
     if (number != __NR_recvmmsg) return mark(result);
-    for (long i = 0; i < result; ++i) {
-      uint32_t bytes = 0;
-      if (read_guest(bytes, (GuestPtr<mmsghdr>(words[1]) + i).as<uint32_t>(offsetof(mmsghdr, msg_len))))
-        mark(bytes);
-    }
+    for (long i = 0; i < result; ++i) mark(length_of_message(GuestPtr<mmsghdr>(words[1]) + i));
   }
 
   long transfer(long number, const Buffers& buffers) {
