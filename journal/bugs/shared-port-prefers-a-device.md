@@ -8,4 +8,4 @@
 - **Test:** `test_sockets_that_share_a_port_get_the_same_flows_on_both_stacks` in `tests/e2e/ipv6/test_ipv6_stacks_agree.py`.
 - **Cost:** A shared port's sockets are passed three times for each packet. TCP's listeners draw other lots than before.
 
-A connected socket still always gets its peer's datagrams. On Linux, a later group can take them from one that was bound to no address.
+A connected socket still always gets its peer's datagrams, as it did in a native run on Linux 7.3. On 6.12, which is `host.stack: linux`, a later group can take them from one that was bound to no address.
