@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 namespace slowlight::contract {
 
@@ -27,6 +28,7 @@ void WaitResolver::report(uint32_t flow, int64_t done_ns) {
   const waits::Source source = at(header_.flows, place);
   if (source.id != flow || (reported_[place / 8] >> place % 8 & 1) != 0) return;
   reported_[place / 8] |= 1 << place % 8;
+  ++reports_;
   const uint32_t end = at(header_.flows, place + 1).first_edge;
   for (uint32_t edge = source.first_edge; edge < end; ++edge)
     arrive(at(header_.edges, edge).node, {done_ns, done_ns, flow});
@@ -47,13 +49,26 @@ int64_t WaitResolver::advance(int64_t now_ns) {
     }
     if (first == nullptr || (first->queue[0].time.ns > reported_until_ns_ && next_ns > now_ns))
       return next_ns;
-    Ready taken = first->queue[0];
-    std::pop_heap(first->queue.begin(), first->queue.end(), std::greater());
-    first->queue.pop_back();
-    if (first->free.ns > taken.time.ns) taken.time = first->free;
-    first->free = run(taken.node, taken.time);
+    take_next(*first);
     run_unhindered();
   }
+}
+
+void WaitResolver::take_next(Processor& processor) {
+  const Ready taken = processor.queue[0];
+  std::pop_heap(processor.queue.begin(), processor.queue.end(), std::greater());
+  processor.queue.pop_back();
+  if (taken.delay_ns != 0 && std::exchange(processor.tied_ns, taken.time.ns) != taken.time.ns) {
+    processor.free_before_tied = processor.free;
+    processor.reports_before_tied = reports_;
+  }
+  // Only a choice at a report's own time was made too soon. And what awaits a node's begin cannot pass it.
+  if (taken.delay_ns != 0 && (taken.time.ns != reported_until_ns_ || taken.is_begin_awaited))
+    processor.tied_ns = INT64_MIN;
+  const bool passes =
+      taken.delay_ns == 0 && taken.time.ns == processor.tied_ns && reports_ != processor.reports_before_tied;
+  Moment& free = passes ? processor.free_before_tied : processor.free;
+  free = run(taken.node, free.ns > taken.time.ns ? free : taken.time);
 }
 
 void WaitResolver::arrive(uint32_t node, Moment time) {

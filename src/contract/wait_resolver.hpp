@@ -4,7 +4,8 @@
 // A time is passed on as soon as it is certain, so most starts are known at the report that releases them.
 // But a processor's choice is certain only once no report can come with an earlier time, and a player reads
 // its clock a little before it reports. So the choice waits for a report of that time or a later one, or else
-// until some outcome is needed.
+// until some outcome is needed. A further report of the same time can still put first what takes no time,
+// since that moves nothing else.
 #pragma once
 
 #include <tuple>
@@ -89,6 +90,11 @@ class WaitResolver {
 
     Vector<Ready> queue;  // a heap
     Moment free{INT64_MIN, 0, Release::kNone};
+    // Of the last nodes taken that take time and were ready together: when that was, `free` before the first
+    // of them, and `reports_` then.
+    int64_t tied_ns = INT64_MIN;
+    Moment free_before_tied = free;
+    uint32_t reports_before_tied = 0;
   };
 
   template <class Item>
@@ -102,6 +108,7 @@ class WaitResolver {
   void arrive(uint32_t node, Moment time);
   void make_ready(uint32_t node, const waits::Shape& shape, const Moment& time);
   Moment run(uint32_t node, const Moment& begin);
+  void take_next(Processor& processor);
   void run_unhindered();
 
   Arena& arena_;
@@ -112,6 +119,7 @@ class WaitResolver {
   Ring<Ready> unhindered_;  // ready, and without a processor
   Vector<Processor*> processors_{arena_};
   int64_t reported_until_ns_ = INT64_MIN;
+  uint32_t reports_ = 0;  // so far
 };
 
 }  // namespace slowlight::contract

@@ -100,6 +100,24 @@ TEST(WaitGraph, a_late_report_keeps_its_turn_at_a_processor) {
   EXPECT_THAT(host.starts, ElementsAre(Pair(5, 1130), Pair(6, 130)));
 }
 
+TEST(WaitGraph, what_takes_no_time_goes_first_in_any_order_of_reports_of_one_time) {
+  WaitGraph graph;
+  graph.add(flow(5), std::array{over(graph.add(computation(70), std::array{done(0)}))});
+  graph.add(flow(6), std::array{over(graph.add(computation(1000), std::array{done(1)}))});
+  graph.add(flow(7), std::array{over(graph.add(computation(1000), std::array{done(2)}))});
+  graph.add(flow(8), std::array{over(graph.add(computation(0), std::array{done(3)}))});
+  graph.add(flow(9), std::array{over(graph.add(computation(0), std::array{done(4)}))});
+  for (const auto& order : {std::array{3U, 1U, 2U}, std::array{1U, 3U, 2U}, std::array{1U, 2U, 3U}}) {
+    ResolvingHost host(graph);
+    host.report(0, 50);
+    for (const uint32_t id : order) host.report(id, 100);
+    host.report(4, 101);
+    EXPECT_THAT(host.starts,
+                ElementsAre(Pair(5, 120), Pair(6, 1120), Pair(7, 2120), Pair(8, 120), Pair(9, 2120)));
+    EXPECT_EQ(host.told_at[6], 100);
+  }
+}
+
 TEST(WaitGraph, each_player_is_told_of_its_own_classes) {
   WaitGraph graph;
   graph.add({.role = Role::kFlow, .id = 5, .kind = FlowClass::kBackground}, std::array{done(1)});
