@@ -280,7 +280,7 @@ RunStatus ask_status(const Path& output) {
       holder == LocalDisk::Holder::kStandby;  // so roster and summary are an earlier holder's
   // In this order, since `resume` makes the mark before the record, and removes it after the last epoch came.
   const bool is_lost = !has_standby && !folder.status_of(kStartingFile) && !ledger.status_of(kRunFile);
-  const bool is_marked = !has_standby && ledger.status_of(kMayLackCommitsFile);
+  const bool is_marked = ledger.status_of(kMayLackCommitsFile).has_value();
   RunStatus status;
   const auto roster = has_standby ? std::nullopt : survey(folder, status.partitions);
   if (!roster && holder == LocalDisk::Holder::kOwner) refuse_other_release(folder);

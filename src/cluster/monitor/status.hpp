@@ -45,8 +45,6 @@ struct Roster {
 };
 
 inline constexpr const char* kRosterFile = ".roster";
-// In a ledger that was lost, from before its record is stored again until no disk with more of it can join.
-inline constexpr const char* kMayLackCommitsFile = "may-lack-commits";
 
 struct RunStatus {
   struct Partition {

@@ -6,6 +6,7 @@
 #include "cluster/monitor/launch_watch.hpp"
 #include "cluster/monitor/machine_facts.hpp"
 #include "cluster/run/private_answers.hpp"
+#include "cluster/store/ledger.hpp"
 
 namespace slowlight {
 

@@ -127,6 +127,10 @@ void LedgerSender::add_epoch(const Manifest& manifest, Bytes segments) {
 
 note::Files LedgerSender::take_batch() {
   note::Files batch{std::exchange(set_aside_, {})};
+  const bool was_in_doubt = doubt_ != Doubt::kEnded;
+  const bool is_in_doubt = was_in_doubt && !is_complete_ && ledger_.read(kMayLackCommitsFile, 0, 1);
+  if (is_in_doubt && std::exchange(doubt_, Doubt::kSent) == Doubt::kUnsent)
+    batch.pieces.push_back({kMayLackCommitsFile, "", true});
   for (size_t room = kBatchBytesMax; room > 0 && batch.pieces.size() < kBatchFilesMax && has_more();) {
     File& file = queue_.front();
     // A power cut may have torn one that no commit names. It is stored again, and sent, if an epoch reads it.
@@ -149,6 +153,8 @@ note::Files LedgerSender::take_batch() {
     batch.pieces.push_back({file.name, std::move(*bytes), is_last});
     if (is_last) queue_.pop_front();
   }
+  batch.ends_doubt = was_in_doubt && !is_in_doubt && !has_more();
+  if (batch.ends_doubt) doubt_ = Doubt::kEnded;
   return batch;
 }
 
@@ -206,6 +212,7 @@ void LedgerReceiver::store(const note::Files& files) {
     if (const auto epoch = epoch_of_manifest(name)) note_manifests_up_to(*epoch);
     ledger_.join_before(name);
   }
+  if (files.ends_doubt) ledger_.remove(kMayLackCommitsFile);
 }
 
 }  // namespace slowlight

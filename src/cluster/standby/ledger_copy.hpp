@@ -29,6 +29,9 @@ class LedgerSender {
     uint64_t sent = 0;
   };
 
+  // The other gets kMayLackCommitsFile before all else, and loses it after all else.
+  enum class Doubt : uint8_t { kUnsent, kSent, kEnded };
+
   // Nothing if it is damaged.
   std::optional<Bytes> sound_copy(const std::string& name);
 
@@ -37,6 +40,7 @@ class LedgerSender {
   std::set<std::string> differing_;         // files that it has, with other bytes
   std::map<std::string, uint64_t> theirs_;  // until they have been compared
   bool is_complete_;
+  Doubt doubt_ = Doubt::kUnsent;
   bool has_looked_ = false;      // since the last epoch
   std::set<std::string> given_;  // that it had, or that were queued; once epochs are added, only stored files
   std::vector<std::string> set_aside_;

@@ -113,7 +113,8 @@ struct Files {
   };
   std::vector<std::string> set_aside;  // first, since they are not of the coordinator's history
   std::vector<Piece> pieces;
-  void serialize(auto& archive) { archive(set_aside, pieces); }
+  bool ends_doubt = false;  // with these it has all, and the coordinator's ledger has no kMayLackCommitsFile
+  void serialize(auto& archive) { archive(set_aside, pieces, ends_doubt); }
 };
 
 struct Stored {

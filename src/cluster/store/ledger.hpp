@@ -24,6 +24,8 @@ inline constexpr const char* kLedgerFolder = "committed";
 inline constexpr const char* kStartingFile = ".starting";  // until a new run's record is stored
 inline constexpr const char* kBlobFolder = "files";  // in the ledger, and in a worker's folder for a run
 inline constexpr const char* kRunFile = "run";       // in the ledger
+// In a ledger that was lost, from before its record is stored again until no disk with more of it can join.
+inline constexpr const char* kMayLackCommitsFile = "may-lack-commits";
 
 // Copies of the folder's closed files travel in the record. One that is stored with them is closed too.
 inline constexpr const char* kPrivateAnswersPinName = "private answers";

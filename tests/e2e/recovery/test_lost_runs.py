@@ -7,7 +7,7 @@ import pytest
 import yaml
 
 from harness import PATIENCE_S, Output, slowlight, wait_until
-from machines import WITH_TOKEN, status, while_alive
+from machines import WITH_TOKEN, free_port, status, while_alive
 from rebuilding import ONE, Site, contents, endless, interrupted, manifests, saying
 
 
@@ -177,3 +177,23 @@ def test_status_gives_no_figure_while_workers_may_bring_more_of_a_lost_folder(la
     site.lose_folder()
     site.go_on([0], "--join-timeout", "2s")
     while_alive(output, lambda: status(output).get("committed_ns"))
+
+
+def test_a_standby_shares_the_doubt_of_a_lost_folder_until_its_coordinator_has_none(lab):
+    site = Site(lab)
+    output, copy = site.launch([0], 3), Output(lab.path / "copy")
+    site.lose_folder()
+
+    def follow(*options):
+        site.go_on([0], "--failure-timeout", "60s", *options)
+        copy.process = lab.spawn("standby", "--join", site.address, "--listen", f"127.0.0.1:{free_port()}",
+                                 "-o", copy.path, env=WITH_TOKEN)
+        site.hear("is following")
+
+    follow()
+    assert status(copy)["committed_ns"] is None
+    site.stop()
+    copy.process.wait(PATIENCE_S)
+    assert status(copy)["committed_ns"] is None
+    follow("--join-timeout", "2s")
+    while_alive(copy, lambda: status(copy).get("committed_ns"))
