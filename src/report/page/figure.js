@@ -117,6 +117,18 @@ function linearAxis(axis, values, faults = []) {
   return {range: [least * 1.05, most + (most - least) * room], ...axis};
 }
 
+// Arrows stand at `top`, so that height is marked as infinite, and no number stands near it or above.
+function withInfinity(axis, top) {
+  const isLog = axis.type === 'log', at = isLog ? Math.log10(top) : top;
+  const ticksFor = ([from, to]) => {
+    const last = Math.min(to, at - 0.08 * (to - from));
+    const numbers = isLog ? logTicksFor([from, to]).tickvals : multiples([from, to], roundStep((to - from) / 6));
+    const below = numbers.filter(value => (isLog ? Math.log10(value) : value) <= last);
+    return {tickvals: [...below, top], ticktext: [...below.map(decimal), '∞']};
+  };
+  return {...axis, ticksFor};
+}
+
 // As in sweep.csv, text that a spreadsheet would run as a formula gets an apostrophe.
 function csvCell(value) {
   if (typeof value !== 'string') return value === Infinity ? 'inf' : value ?? '';

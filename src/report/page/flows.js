@@ -110,10 +110,7 @@ function withOpenEnds(trace, top) {
 }
 
 // A percentile that falls on an unfinished flow is infinite, and is drawn as an arrow above all the others.
-function slowdownPanels(series, which) {
-  const finite =
-      series.flatMap(one => one.slowdown.flatMap(bin => Object.values(bin[which]))).filter(Boolean);
-  const top = 2 * Math.max(1, ...finite);
+function slowdownPanels(series, which, top) {
   return panelsOf(series, shown => shown.map(({group, seeds, slowdown}) => {
     const values = key => slowdown.map(bin => orInfinity(bin[which][key]));
     const heights = key => values(key).map(value => Math.min(value, top));
@@ -180,9 +177,12 @@ function addFlowClass(parent, {name, series}) {
   const caption = 'Each point holds the flows up to its size. Bars span the seeds. ' +
       'A ring has unfinished flows; an arrow is infinite because of them, and a hollow one is so for some seed.';
   for (const [title, which] of [['Median', 'median'], ['99th-percentile', 'tail'], ['Mean', 'mean']]) {
-    const panels = slowdownPanels(series, which), traces = tracesIn(panels);
+    const values = series.flatMap(one => one.slowdown.flatMap(bin => Object.values(bin[which])));
+    const top = 2 * Math.max(1, ...values.filter(Boolean));
+    const panels = slowdownPanels(series, which, top), traces = tracesIn(panels);
     const barEnds = traces.flatMap(
         ({y, error_y}) => y.flatMap((at, i) => error_y ? [at - error_y.arrayminus[i], at + error_y.array[i]] : at ?? []));
+    const yaxis = logAxis(`${title} slowdown`, [1, ...barEnds], '~g');
     addFigure(grid, `${title} slowdown, ${name}`, caption, panels, {
       xaxis: hasOneBin(series) ? {
         range: [-1, extent(traces.flatMap(trace => trace.x))[1] + 1],
@@ -191,7 +191,7 @@ function addFlowClass(parent, {name, series}) {
         showgrid: false
       } :
                                  logAxis('Flow size, bytes', traces.flatMap(trace => trace.x).filter(Boolean)),
-      yaxis: logAxis(`${title} slowdown`, [1, ...barEnds], '~g'),
+      yaxis: traces.some(trace => trace.y.includes(top)) ? withInfinity(yaxis, top) : yaxis,
     });
   }
   const panels = panelsOf(series, shown => shown.map(({group, times}) => {

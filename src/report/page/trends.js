@@ -208,11 +208,12 @@ function addTrend(grid, against, column, suffix, panelOfRow, isWantedIfZero) {
       (finite.length < points.length ? ' An arrow is infinite, because flows were unfinished.' : '');
   const tickformat = highest < 1e5 ? ',~r' : '~s';
   const span = points.some(point => point.isUneven) ? ', with each run’s own cool-down' : '';
+  const yaxis = isLog ?
+      logAxis(axisTitle, [lowest, ...covered, ...column.startsWith('slowdown') ? [1] : []], tickformat) :
+      linearAxis({title: axisTitle, tickformat}, [-highest / 30, ...covered, least]);
   addFigure(grid, `${name} against ${against.key}${suffix}${span}`, caption, panels, {
     xaxis: against.xaxis ?? namesAxis(texts),
-    yaxis: isLog ?
-        logAxis(axisTitle, [lowest, ...covered, ...column.startsWith('slowdown') ? [1] : []], tickformat) :
-        linearAxis({title: axisTitle, tickformat}, [-highest / 30, ...covered, least]),
+    yaxis: finite.length < points.length ? withInfinity(yaxis, top) : yaxis,
   });
 }
 

@@ -1,17 +1,19 @@
 """The page says what is missing from a figure, and stays true under a zoom."""
 import json
 import shutil
+from xml.etree import ElementTree
 
 import pytest
+import yaml
 from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 
 from harness import Output, experiment, fat_tree, program, slowlight, wait_until
 from report_data import data_of_report
-from reports.test_paper_figures import drawn, table
+from reports.test_paper_figures import SVG, drawn, sweep_of, table
 from reports.test_report import report_in_browser
 from reports.test_report_figures import TRANSPORT, figure, part_of, saved_numbers
-from reports.test_report_page import choose, one_flow, texts, zoom
+from reports.test_report_page import TAIL, choose, one_flow, texts, zoom
 from reports.test_run_figures import TCP, figures_of
 from reports.test_sweep_figures import LOAD, swept
 
@@ -174,3 +176,15 @@ def test_a_tiny_series_has_true_ticks_in_its_file(lab):
     (lab.inputs / "log").write_text(rows)
     file, = drawn(lab, lab.run(experiment(program(0, "sh", "log"))).path).glob("*ber.svg")
     assert all(f">{i}e-12</text>" in file.read_text() for i in range(1, 5))
+
+
+def test_an_infinite_point_stands_at_no_number(lab):
+    (lab.inputs / "e.yaml").write_text(yaml.safe_dump(one_flow(lab, stop="200us")))
+    sweep = sweep_of(lab, lab.inputs / "e.yaml", "--vary", "switch.port_buffer=100kB,200kB")
+    figures = drawn(lab, sweep)
+    for pattern in ("median-slowdown*", "against-*/*slowdown*", "against-*/job-completion*"):
+        root = ElementTree.parse(min(figures.glob(pattern + ".svg"))).getroot()
+        ticks = [text.text for text in root.iterfind(SVG + "text[@text-anchor='end']")]
+        assert ticks[-1] == "∞" and "2" not in ticks, pattern
+    with report_in_browser([Output(sweep)], lab.path) as page:
+        assert part_of(page, TAIL, "layout")["yaxis"]["ticktext"][-1] == "∞"
