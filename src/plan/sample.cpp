@@ -88,11 +88,16 @@ Sample read_sample(const Path& output, VirtualTime load_start, double threads) {
   const std::map<VirtualTime, double> delivered = bytes_delivered(output);
   const VirtualTime from = start_under_load(
       delivered, load_start, std::min(load_start + (end - load_start) / kWarmUpParts, last_busy->start));
-  double loaded_s = 0;
+  double kept_s = 0, warm_up_s = 0;
+  Duration kept{}, warm_up{};
   for (const pacing::CostRow& row : rows) {
-    if (row.partition == last_busy->partition && row.start >= std::min(from, load_start))
-      loaded_s += row.end < end ? row.costs.wall_s : row.costs.compute_s + row.costs.exchange_s;
+    if (row.partition != last_busy->partition || row.start < std::min(from, load_start)) continue;
+    (row.start < from ? warm_up : kept) += row.end - row.start;
+    (row.start < from ? warm_up_s : kept_s) +=
+        row.end < end ? row.costs.wall_s : row.costs.compute_s + row.costs.exchange_s;
   }
+  // What the warm-up takes beyond the pace of the rest is paid once, and so belongs to the set-up.
+  const double loaded_s = kept_s + std::min(warm_up_s, kept_s * to_seconds(warm_up) / to_seconds(kept));
   std::erase_if(rows, [&](const pacing::CostRow& row) { return row.start < from; });
 
   Sample sample = mean_window(rows);

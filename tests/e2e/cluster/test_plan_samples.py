@@ -75,3 +75,16 @@ def test_the_start_of_programs_without_traffic_is_not_taken_for_their_whole_run(
     plan = json.loads(slowlight("plan", lab.inputs / "e.yaml", "--threads", 1, "--json").stdout)
     assert 0 < plan["predictions"][0]["wall_s"] < 100 * (time.monotonic() - began)
     assert plan["virtual_ns"] == pytest.approx(virtual_s * 1e9, rel=0.1)
+
+
+def test_a_costly_start_of_programs_is_part_of_the_prediction(lab):
+    """Eight hosts on one thread each do what is timed here, so it takes them about eight times as long."""
+    began = time.process_time()
+    sum(range(15_000_000))
+    once_s = time.process_time() - began
+    script = "import time; sum(range(15_000_000)); [time.sleep(0.01) for _ in range(1000)]"
+    (lab.inputs / "e.yaml").write_text(yaml.safe_dump({
+        "stop": "3s", "topology": fat_tree(1, 1, 8),
+        "programs": [{"hosts": "all", "run": ["/usr/bin/python3", "-Sc", script]}]}))
+    plan = json.loads(slowlight("plan", lab.inputs / "e.yaml", "--threads", 1, "--json").stdout)
+    assert plan["predictions"][0]["wall_s"] > once_s
