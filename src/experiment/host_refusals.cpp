@@ -121,6 +121,12 @@ void refuse_unused_paths(const Setting& section, const Experiment& experiment, F
             "is for sockets, but only the `rdma` player runs.\nRemove it. RDMA's times are "
             "host.rdma.pcie_delay, host.rdma.poll_cost and host.call_cost.");
     }
+    std::vector<Setting> others = layer["tcp"].entries();
+    others.insert(others.end(), {layer["nic_queue"], layer["socket_buffer"]});
+    for (const Setting& given : others) {
+      if (given && !given.is_default() && given.text() != "auto")
+        given.fail("is for sockets, but only the `rdma` player runs.\nRemove it.");
+    }
   }
 }
 

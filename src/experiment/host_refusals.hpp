@@ -24,7 +24,7 @@ struct FilesRuns {
 // Before a variant, a scenario or a --set has changed it.
 FilesRuns runs_of(const Document& file);
 
-// The sockets' times where only the `rdma` player runs, and `internal_rate` where nothing stays in a host.
+// The sockets' settings where only the `rdma` player runs, and `internal_rate` where nothing stays in a host.
 void refuse_unused_paths(const Setting& section, const Experiment& experiment, FilesRuns runs,
                          const std::vector<std::string>& overrides);
 

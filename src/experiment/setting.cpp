@@ -63,6 +63,7 @@ T within(const Setting& setting, T value, T min, T max, auto format) {
 
 Setting::operator bool() const { return node_->kind != Kind::kAbsent; }
 bool Setting::was_never_given() const { return !*this && !node_->had_value; }
+bool Setting::is_default() const { return node_->is_default; }
 bool Setting::is_map() const { return node_->kind == Kind::kMap; }
 bool Setting::is_list() const { return node_->kind == Kind::kList; }
 const std::string& Setting::key() const { return node_->key; }

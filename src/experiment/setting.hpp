@@ -34,6 +34,7 @@ class Setting {
   // Whether it was given. `key:` or `key: null` counts as not given.
   explicit operator bool() const;
   bool was_never_given() const;  // not even before a change removed it
+  bool is_default() const;       // a reader has put it there
   bool is_map() const;
   bool is_list() const;
 

@@ -45,7 +45,9 @@ def test_small_flows_on_an_empty_network_take_their_ideal_time_and_a_poll(lab, d
 
 
 @pytest.mark.parametrize("key, value", [("tx_delay", "5us"), ("rx_delay", "0..5us"), ("packet_cost", "1us"),
-                                        ("byte_cost", "1ns"), ("internal_rate", "1Gbps")])
+                                        ("byte_cost", "1ns"), ("internal_rate", "1Gbps"),
+                                        ("nic_queue", "10kB"), ("socket_buffer", "10kB"),
+                                        ("tcp", {"congestion": "dctcp"})])
 def test_what_the_player_would_not_obey_is_refused_unless_a_rival_needs_it(lab, key, value):
     settings = listing(lab, "0,1,1,20000\n", host={"rdma": {}, key: value})
     settings["programs"][0]["run"][0] = "rdma"
