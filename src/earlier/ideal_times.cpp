@@ -41,7 +41,7 @@ std::vector<std::vector<LinkId>> outages_of(const std::vector<Fault>& faults) {
 // A detour in a tree crosses the same tiers and more, so it is never quicker.
 IdealRules model_14_ideals(const Experiment& experiment, const Topology& topology, Spreads spreads) {
   return {std::move(spreads), outages_of(topology.fat_tree() ? std::vector<Fault>() : experiment.faults),
-          true, true};
+          true, true, true};
 }
 
 void keep_one_backlog(SharedLink& link, uint32_t model) {

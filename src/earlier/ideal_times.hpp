@@ -28,7 +28,7 @@ struct Spreaders {
 };
 
 // Up to model 14 the detours of all faults counted, and a flow had its quickest path's latency on every
-// other.
+// other. A dragonfly's longer paths did not count.
 IdealRules model_14_ideals(const Experiment& experiment, const Topology& topology, Spreads spreads = {});
 
 // Before model 10 a link knew one backlog: the last, the one just added, or both from the earlier start.

@@ -41,7 +41,7 @@ OrderedFlows read_listed_flows(const Setting& section, DataFile& file, const Exp
   for (const Setting& column : section["ignore_columns"].items()) ignored.insert(column_name(column.text()));
   FlowList flows(file, experiment.topology, topology, std::move(ignored), classes, experiment.stop);
   if (format == FlowFormat::kHtsim) {
-    EmptyNetwork network(experiment, topology);
+    EmptyNetwork network(experiment, topology, {.keeps_to_fewest_hops = true});
     read_htsim_flows(flows, read_start_unit(section["start_unit"]),
                      [&](const Flow& flow) { return network.acknowledgement(flow.dst, flow.src); });
   } else if (format == FlowFormat::kHpcc) {

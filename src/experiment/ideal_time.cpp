@@ -142,11 +142,14 @@ const std::vector<PathSurvey>& EmptyNetwork::surveys(NicId source, NicId destina
   if (!surveyor_ || surveyor_->bytes_kept() > kSurveyorBytesMax) {
     surveys_.clear();
     surveyor_.emplace(topology_, experiment_.switches, rules_.outages, rules_.spreads);
+    if (!rules_.keeps_to_fewest_hops && is_dragonfly(topology_))
+      longer_paths_.emplace(topology_, experiment_.switches, kUdpHeaderBytes);
   }
   if (surveys_.size() == kSurveysKeptMax) surveys_.clear();
   std::vector<PathSurvey>& found = surveys_[key];
   if (!found.empty()) return found;
   found.push_back(surveyor_->survey(source, destination));
+  if (longer_paths_) longer_paths_->add_surveys(topology_.tor(from.rack), topology_.tor(to.rack), found);
   for (size_t outage = 0; outage < rules_.outages.size(); ++outage) {
     if (const auto detours = surveyor_->survey_detours(source, destination, outage))
       found.push_back(*detours);

@@ -1,11 +1,11 @@
 // How long a flow takes on an empty network: the yardstick of slowdown. It follows from the network and the
 // flow alone, and so is the same under every transport, every routing and every fault.
 //
-// The bytes travel as UDP datagrams of the full MTU, back to back, over all paths of fewest hops together. On
-// one path the time is that of all of them on the slowest link, one packet on each other link, and every
-// latency and delay. A short last packet catches up on quicker links. With `completion: sender`, a minimal
-// packet then comes back. Where RDMA NICs cannot fill the MTU, their shorter packets count if they are
-// quicker.
+// The bytes travel as UDP datagrams of the full MTU, back to back, over all paths of fewest hops together,
+// and in a dragonfly over all others too. On one path the time is that of all of them on the slowest link,
+// one packet on each other link, and every latency and delay. A short last packet catches up on quicker
+// links. With `completion: sender`, a minimal packet then comes back. Where RDMA NICs cannot fill the MTU,
+// their shorter packets count if they are quicker.
 #pragma once
 
 #include <unordered_map>
@@ -13,6 +13,7 @@
 
 #include "experiment/experiment.hpp"
 #include "experiment/ideal_trace.hpp"
+#include "experiment/longer_paths.hpp"
 #include "experiment/path_survey.hpp"
 #include "topology/topology.hpp"
 #include "traffic/awaited.hpp"
@@ -41,8 +42,9 @@ Duration time_between_switches(const PathSurvey& survey, uint64_t bytes, uint32_
 struct IdealRules {
   Spreads spreads;
   std::vector<std::vector<LinkId>> outages;  // each a set of links, whose detours count if they are quicker
-  bool is_rough = false;          // all paths have the quickest's latency, and no short packet catches up
-  bool always_fills_mtu = false;  // even where verbs cannot
+  bool is_rough = false;              // all paths have the quickest's latency, and no short packet catches up
+  bool always_fills_mtu = false;      // even where verbs cannot
+  bool keeps_to_fewest_hops = false;  // even in a dragonfly
 };
 
 // Remembers what it has found of the paths, so each thread needs its own.
@@ -62,7 +64,7 @@ class EmptyNetwork {
   // Of a full packet and a minimal reply, between the hosts that are farthest apart.
   Duration longest_round_trip();
 
-  // The whole network's, and then those of the rules' outages.
+  // The whole network's, and then those of longer paths and of the rules' outages.
   const std::vector<PathSurvey>& surveys(NicId source, NicId destination);
 
  private:
@@ -70,6 +72,7 @@ class EmptyNetwork {
   const Topology& topology_;
   IdealRules rules_;
   std::optional<PathSurveyor> surveyor_;
+  std::optional<LongerPaths> longer_paths_;
   std::unordered_map<uint64_t, std::vector<PathSurvey>> surveys_;
 };
 

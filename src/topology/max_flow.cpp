@@ -1,7 +1,8 @@
 #include "topology/max_flow.hpp"
 
 #include <algorithm>
-#include <deque>
+#include <queue>
+#include <tuple>
 #include <utility>
 
 namespace slowlight {
@@ -18,8 +19,9 @@ uint32_t MaxFlow::vertex_of(NodeId node) {
   uint32_t& vertex = vertex_by_switch_[node - topology_.hosts()];
   if (vertex >= vertices_.size() || vertices_[vertex].node != node) {
     vertex = vertices_.size();
-    vertices_.push_back({.node = node, .is_explored = false});
-    vertices_.push_back({.node = node});
+    const Duration left = estimate_ ? estimate_(node) : Duration{};
+    vertices_.push_back({.node = node, .is_explored = false, .least_left = left});
+    vertices_.push_back({.node = node, .least_left = left});
   }
   return vertex;
 }
@@ -60,29 +62,41 @@ bool MaxFlow::find_path(uint32_t search, const ExitsOf& exits_of) {
   return vertices_[kSink].search == search;
 }
 
-// Undoing a link's flow gains its latency, so a vertex may have to be visited again.
-std::optional<Duration> MaxFlow::find_quickest_path(const LatencyOf& latency_of) {
-  std::vector reached(vertices_.size(), Duration::max());
-  std::vector<bool> is_waiting(vertices_.size());
-  reached[kSource] = {};
-  for (std::deque waiting{kSource}; !waiting.empty(); waiting.pop_front()) {
-    const uint32_t vertex = waiting.front();
-    is_waiting[vertex] = false;
+// By A*. Undoing a link's flow gains its latency, so each search raises `least_left` to what it has learnt.
+// Then no arc gains on that, and a vertex is settled when it is first taken.
+std::optional<Duration> MaxFlow::find_quickest_path(uint32_t search, const ExitsOf& exits_of,
+                                                    const LatencyOf& latency_of) {
+  using Entry = std::tuple<Duration, Duration, uint32_t>;  // the least in all, of that what is left, a vertex
+  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> open;
+  const auto reach = [&](uint32_t vertex, Duration time, uint32_t arc) {
+    Vertex& own = vertices_[vertex];
+    if (std::exchange(own.search, search) == search && own.reached <= time) return;
+    std::tie(own.reached, own.reached_by) = std::pair(time, arc);
+    open.emplace(time + own.least_left, own.least_left, vertex);
+  };
+  waiting_.clear();  // those that are settled
+  for (reach(kSource, {}, kNowhere); !open.empty();) {
+    const auto [in_all, left, vertex] = open.top();
+    open.pop();
+    const Duration time = vertices_[vertex].reached;
+    if (in_all - left > time) continue;
+    if (vertex == kSink) {
+      for (const uint32_t each : waiting_) vertices_[each].least_left = time - vertices_[each].reached;
+      return time;
+    }
+    waiting_.push_back(vertex);
+    explore(vertex, exits_of);
     for (uint32_t id = vertices_[vertex].last_arc; id != kNowhere; id = arcs_[id].previous) {
       const Arc& arc = arcs_[id];
-      if (arc.room == 0) continue;
-      const Duration time = reached[vertex] + (arc.link ? latency_of(*arc.link) * (id % 2 ? -1 : 1) : 0ns);
-      if (time >= reached[arc.to]) continue;
-      reached[arc.to] = time;
-      vertices_[arc.to].reached_by = id;
-      if (!is_waiting[arc.to]) waiting.push_back(arc.to);
-      is_waiting[arc.to] = true;
+      if (arc.room != 0)
+        reach(arc.to, time + (arc.link ? latency_of(*arc.link) * (id % 2 ? -1 : 1) : 0ns), id);
     }
   }
-  return reached[kSink] == Duration::max() ? std::nullopt : std::optional(reached[kSink]);
+  return {};
 }
 
-void MaxFlow::begin(NodeId from, NodeId to) {
+void MaxFlow::begin(NodeId from, NodeId to, Estimate estimate) {
+  estimate_ = std::move(estimate);
   vertex_by_switch_.resize(topology_.nodes().size() - topology_.hosts());
   vertices_.clear();
   arcs_.clear();
@@ -110,14 +124,12 @@ Rate MaxFlow::between(NodeId from, NodeId to, Rate enough, const ExitsOf& exits_
 }
 
 std::vector<MaxFlow::Step> MaxFlow::by_latency(NodeId from, NodeId to, Rate enough, const ExitsOf& exits_of,
-                                               const LatencyOf& latency_of) {
-  begin(from, to);
-  for (uint32_t vertex = 0; vertex < vertices_.size(); vertex += 2) {
-    if (vertex != kSink) explore(vertex, exits_of);
-  }
+                                               const LatencyOf& latency_of, Estimate estimate) {
+  begin(from, to, std::move(estimate));
+  uint32_t search = 0;
   std::vector<Step> steps;
   for (uint64_t left = enough.bits_per_second; left != 0;) {
-    const std::optional<Duration> latency = find_quickest_path(latency_of);
+    const std::optional<Duration> latency = find_quickest_path(++search, exits_of, latency_of);
     if (!latency) break;
     if (steps.empty() || steps.back().latency != *latency) steps.push_back({*latency, Rate{0}});
     const uint64_t more = fill_path(left);

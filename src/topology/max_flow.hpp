@@ -30,9 +30,12 @@ class MaxFlow {
   };
   using LatencyOf = std::function<Duration(const Link&)>;
 
-  // Ascending, until they carry `enough`. The exits must form no cycle.
+  using Estimate = std::function<Duration(NodeId)>;
+
+  // Ascending, until they carry `enough`. Given the least latency from each switch to the last, it explores
+  // less.
   std::vector<Step> by_latency(NodeId from, NodeId to, Rate enough, const ExitsOf& exits_of,
-                               const LatencyOf& latency_of);
+                               const LatencyOf& latency_of, Estimate estimate = {});
 
  private:
   // A switch is two vertices, an even one and the next, with its `rate_max` between them.
@@ -42,6 +45,8 @@ class MaxFlow {
     uint32_t search = 0;  // the last that reached it
     NodeId node = 0;
     bool is_explored = true;
+    Duration least_left{};  // no way to the sink that has room is quicker
+    Duration reached{};     // from the source, in `search`
   };
   struct Arc {
     uint32_t to;
@@ -54,11 +59,13 @@ class MaxFlow {
   void add_arc(uint32_t from, uint32_t to, uint64_t capacity, const Link* link = nullptr);
   void explore(uint32_t vertex, const ExitsOf& exits_of);
   bool find_path(uint32_t search, const ExitsOf& exits_of);
-  std::optional<Duration> find_quickest_path(const LatencyOf& latency_of);
-  void begin(NodeId from, NodeId to);
+  std::optional<Duration> find_quickest_path(uint32_t search, const ExitsOf& exits_of,
+                                             const LatencyOf& latency_of);
+  void begin(NodeId from, NodeId to, Estimate estimate = {});
   uint64_t fill_path(uint64_t most);
 
   const Topology& topology_;
+  Estimate estimate_;
   std::vector<uint32_t> vertex_by_switch_;
   std::vector<Vertex> vertices_;
   std::vector<Arc> arcs_;  // each even one is followed by its reverse

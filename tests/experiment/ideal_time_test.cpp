@@ -42,6 +42,15 @@ TEST_F(IdealTime, all_shortest_paths_carry_a_flow_together_under_any_routing) {
   }
 }
 
+// Of three groups of two, the switches form a ring. From h0 to h1 it has one link, or five the other way.
+TEST_F(IdealTime, a_dragonfly_s_longer_paths_count) {
+  const Experiment thin = load_with(
+      {"topology={dragonfly: {switches_per_group: 2, hosts_per_switch: 1}, mtu: 1000, latency: 2us, "
+       "rate: {host: 8Gbps, local: 4Gbps, global: 4Gbps}}"});
+  EXPECT_EQ(one_way(thin, 1, 972), 6us + 4 * 1038ns);
+  EXPECT_EQ(one_way(thin, 1, 1001 * 972), 2 * (2us + 1038ns) + (2us + 10us) / 2 + 1000 * 1038ns);
+}
+
 TEST_F(IdealTime, a_chain_adds_up_and_the_sender_waits_for_a_reply) {
   const Experiment ring = slow({"traffic={ring_all_reduce: {hosts: 0-1, size: 200B}, completion: sender}"});
   const Duration step = 2 * (2us + 166ns), reply = 2 * (2us + 84ns);

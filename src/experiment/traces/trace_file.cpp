@@ -11,7 +11,10 @@ namespace {
 class RankPlaces {
  public:
   RankPlaces(const Setting& section, const Experiment& experiment, const Topology& topology)
-      : section_(section), topology_(topology), turns_(topology), network_(experiment, topology) {
+      : section_(section),
+        topology_(topology),
+        turns_(topology),
+        network_(experiment, topology, {.keeps_to_fewest_hops = true}) {
     const Setting ranks = section["ranks"].or_map();
     ranks.allow_keys({"hosts", "nics", "one_stage"});
     places_.hosts = ranks["hosts"].or_default("all").hosts_in_order(topology.hosts());

@@ -55,6 +55,16 @@ def test_ugal_takes_the_links_that_the_direct_way_leaves_idle(lab):
     assert 3.3 < direct / mean_ns("ugal") < 4.5
 
 
+@pytest.mark.parametrize("links, size", [
+    ("topology.latency={host: 1us, local: 100ns, global: 5us}", 1000),
+    ("topology.rate={host: 100Gbps, local: 100Gbps, global: 25Gbps}", 2_000_000)], ids=["long", "thin"])
+def test_ugal_does_not_beat_the_ideal_by_its_longer_paths(lab, links, size):
+    rows = "".join(f"2,{host},{size},{host * 1_000_000}\n" for host in range(8, 24, 2))
+    (lab.inputs / "lone.csv").write_text("src,dst,bytes,start_ns\n" + rows)
+    flows = example(lab, "dragonfly.yaml", links, "traffic.file=lone.csv").table("flows.csv")
+    assert 0.999 < min(float(flow["slowdown"]) for flow in flows) < 1.5
+
+
 HERALD = """#include <string.h>
 #include "slowlight_switch.h"
 static enum switch_verdict admit(const struct switch_device* s, const struct switch_packet* p,
