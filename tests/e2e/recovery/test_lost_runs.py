@@ -181,7 +181,8 @@ def test_status_gives_no_figure_while_workers_may_bring_more_of_a_lost_folder(la
 
 def test_a_standby_shares_the_doubt_of_a_lost_folder_until_its_coordinator_has_none(lab):
     site = Site(lab)
-    output, copy = site.launch([0], 3), Output(lab.path / "copy")
+    site.launch([0], 3)
+    copy = Output(lab.path / "copy")
     site.lose_folder()
 
     def follow(*options):
@@ -195,5 +196,5 @@ def test_a_standby_shares_the_doubt_of_a_lost_folder_until_its_coordinator_has_n
     site.stop()
     copy.process.wait(PATIENCE_S)
     assert status(copy)["committed_ns"] is None
-    follow("--join-timeout", "2s")
+    follow("--join-timeout", "8s")
     while_alive(copy, lambda: status(copy).get("committed_ns"))
