@@ -17,3 +17,7 @@ So a test that kills worker 1 and expects a restore, or counts the partitions at
 
 A test that needs shifts and a member's death stops its victim first, and kills it only if it is then still at work.
 Two tests asked `status` once and needed every live worker's answer within its 1.5 s. They now ask until it has them.
+
+**Measured.** Both folders passed with 24 tests at once on 8 busy cores. The slowest, `test_a_robbed_machine_sits_out…`, took 232 s of the 600 that it may wait.
+Every gauge then read nearly its limit of 4. What all members lose is taken off their readings but not off an idle machine's probes, which count three times, so the idle one seemed worse than the stopped one until it read 3.
+With 20 copies of a test on 24 cores, a sound worker read about 1. To take the common loss off the probes too was not tried, since it changes whom real clusters choose.
