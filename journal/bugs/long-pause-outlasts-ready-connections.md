@@ -1,0 +1,19 @@
+# A long pause cost `rdma` a timeout, and costs `tcp` a handshake
+
+- **Found by:** [the fix that keeps connections ready](idle-pause-moves-rdma-flows.md), which left it.
+- **How it showed:** of 5,000 flows that began in a receiver's pause of 6.5 ms, those beyond the 4,096th took 67 ms.
+- **Cause:** they found no queue pair. A NIC drops such packets in silence, so the sender waited for its timeout.
+- **Fixed for `rdma`:** a player that finds itself behind, and makes a receiver after its flow's start, *nudges* the sender with an empty write. The sender answers with an empty write of its own, which shows the receiver a gap, and so draws a NAK. A nudge has no timeout: one that is lost cannot fail the connection, and the flow then waits as before.
+
+| Under PFC, a pause of 13.5 ms | Flows | Over 50 ms, before and after | Slowest in ms, before and after |
+|---|---|---|---|
+| `dcqcn`, 4 kB | 20,888 | 1,907 and 0 | 67.1 and 13.6 |
+| `dcqcn`, fresh, 20 kB | 5,604 | 603 and 0 | 67.1 and 15.3 |
+| `dcqcn`, fresh, 1 MB | 160 | 14 and 0 | 67.7 and 18.2 |
+| `swift` or `nscc`, 4 kB | 20,888 | 0 and 0 | 13.51 and 13.55 |
+| `dcqcn`, 4 kB, all hosts pause | 20,888 | 0 and 0 | 13.56 and 13.61 |
+
+- **Not taken:** a sender that probes after a while would move every long flow under PFC. A nudge by an unreliable pair would make the host's goodput and repeats unknown.
+- **Test:** `test_rdma_flows_beyond_a_paused_hosts_ready_ones_wait_for_no_timeout` in `tests/e2e/baselines/test_blind_players.py`.
+- **Cost:** two small packets for each such flow, also where the sender stood still too. By the code, a law whose window is full sends no answer, and keeps its own timer.
+- **Open for `tcp`:** beyond 64 flows it pays one round trip. Nothing was built. No message can spare a handshake, and to open every connection at the start is [the congestion of earlier flows](later-incast-slows-tcps-first-flows.md). Its script is in `tests/faults/known_bugs`.
