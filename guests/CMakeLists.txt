@@ -29,6 +29,7 @@ target_link_libraries(bundled_rdma PRIVATE hfi1verbs-rdmav34 ibverbs nl-route-3 
 list(FILTER common EXCLUDE REGEX "/ports.cpp$")
 add_executable(bundled_transport_dpdk EXCLUDE_FROM_ALL transport/main.cpp dpdk/ports.cpp ${common})
 target_include_directories(bundled_transport_dpdk PRIVATE .)
+target_compile_definitions(bundled_transport_dpdk PRIVATE READS_RING=true)
 target_include_directories(bundled_transport_dpdk SYSTEM PRIVATE
   /usr/include/dpdk /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}/dpdk)
 set_source_files_properties(dpdk/ports.cpp PROPERTIES COMPILE_OPTIONS "-msse4.2;-include;rte_config.h")

@@ -17,7 +17,7 @@ namespace {
 // A signal's handler can reach nothing else.
 struct {
   Nanos from = 0, to = 0;
-  Counter bytes, framing;
+  Counter bytes, framing, all_read;
   bool has_framing = false;
   std::function<uint64_t()> bytes_of_run;
   void (*report_counters)() = nullptr;
@@ -62,6 +62,10 @@ uint64_t in_period(uint64_t bytes, Nanos now) {
 
 void report() {
   if (carried.is_reported.exchange(true)) return;
+  if (const uint64_t read = carried.all_read.value(); read != 0) {
+    carried.has_framing = true;
+    carried.framing.add(read - carried.bytes.value());
+  }
   carried.bytes_of_run ? append_row("carried.csv", "run", carried.bytes_of_run())
                        : append_row("carried.csv", "", carried.bytes.value(),
                                     carried.has_framing ? &carried.framing : nullptr);
@@ -109,6 +113,7 @@ void report_counter(std::string_view name, uint64_t value) {
 
 void count_carried(uint64_t bytes, Nanos now) { carried.bytes.add(in_period(bytes, now)); }
 void count_framing(uint64_t bytes, Nanos now) { carried.framing.add(in_period(bytes, now)); }
+void count_all_read(uint64_t bytes, Nanos now) { carried.all_read.add(in_period(bytes, now)); }
 
 void count_new(const Origin& origin, uint64_t bytes, Nanos now) {
   ring.rows[ring.count.value() % ring.rows.size()] = {now, origin, bytes};

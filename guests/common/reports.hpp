@@ -38,6 +38,9 @@ void count_carried(uint64_t bytes, Nanos now);
 void report_streams_at_the_end(const Settings& settings);
 void count_framing(uint64_t bytes, Nanos now);
 
+// In place of count_framing(): all that it reads from other hosts, with the flows' bytes.
+void count_all_read(uint64_t bytes, Nanos now);
+
 // As its packets say. The ports are 0 unless they are UDP's.
 struct Origin {
   uint32_t host = 0;

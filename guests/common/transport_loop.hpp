@@ -10,6 +10,11 @@
 #include "common/reports.hpp"
 #include "common/transport.hpp"
 
+// No host sees when a ring is read, so such a program must say how much it read in the load's period.
+#ifndef READS_RING
+#define READS_RING false
+#endif
+
 namespace guest {
 
 template <class Protocol>
@@ -46,6 +51,10 @@ class TransportLoop {
       now = clock_now();
       for (Nic* nic : nics_) {
         if (!nic->received.empty()) last_heard = now;
+        if constexpr (READS_RING) {
+          for (const Datagram& each : nic->received)
+            count_all_read(each.prefix.size() + sizeof each.header + each.body.size(), now);
+        }
         nic->protocol.take(nic->received, now, now - wanted);
       }
       if (copies_ && polled_.back().revents != 0) copies_->receive(now);

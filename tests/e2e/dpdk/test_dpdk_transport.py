@@ -1,7 +1,7 @@
 """The bundled transport over DPDK."""
 import pytest
 
-from harness import GUESTS, experiment, program, slowlight
+from harness import GUESTS, experiment, fat_tree, program, slowlight
 
 TRAFFIC = {"sizes": "hadoop", "load": 0.5, "start": "120ms", "duration": "300us", "payload": "fresh"}
 
@@ -32,3 +32,14 @@ def test_its_goodput_is_its_flows_bytes(lab):
     goodput, flows = (sum(int(row["bytes"]) for row in output.table(name))
                       for name in ("goodput.csv", "flows.csv"))
     assert goodput == flows
+
+
+@pytest.mark.parametrize("cpu", [{}, {"cpu": "counted", "instruction_cost": "2ns", "free_until": "network"}],
+                         ids=["keeps up", "falls behind"])
+def test_has_no_carried_load_if_it_reads_its_ring_late(lab, cpu):
+    output = lab.run(experiment(
+        program("all", GUESTS / "transport-dpdk", "{index}", "{flows}"), stop="121ms",
+        topology=fat_tree(1, 1, 4, rate="40Gbps"), host={"nic_owner": "af_packet", **cpu},
+        traffic={"sizes": "1MB", "load": 0.9, "start": "120ms", "duration": "500us"}))
+    assert (output.summary["flows"]["carried_load"] is None) == bool(cpu)
+    slowlight("verify", output.path)
