@@ -285,7 +285,8 @@ def test_a_link_that_is_down_names_its_drops_in_any_order_of_faults(lab):
 
 @pytest.mark.parametrize("ahead", [3, 6], ids=["pressed", "saturated"])
 def test_work_before_or_after_the_flows_is_not_blamed_for_them(lab, ahead):
-    pings = [program(0, "ping", "-4qf", "-l", ahead, "-c", 2000, "h1", start=start) for start in ("0ms", "300ms")]
+    pings = [program(0, "ping", "-4qf", "-l", ahead, "-c", 2000, "h1", start=start)
+             for start in ("0ms", "300ms")]
     output = lab.run(experiment(
         program("all", "tcp", "{index}", "{flows}"), *pings, topology=fat_tree(1, 1, 2, rate="1Gbps"),
         host={"cpu": "counted"}, traffic={"permutation": {"size": "2kB"}, "start": "200ms"}))

@@ -146,8 +146,8 @@ def test_a_pause_over_an_end_of_the_period_leaves_right_loads_or_none(lab, guest
     ({"host": {"rx_delay": "50us"}, "stop": "500us"}, True),
     ({"host": {"stack": "linux"}}, False), ({"host": {"stack": "linux", "call_cost": "20us"}}, True),
     ({"host": {"stack": "linux", "call_cost": "20us"}, "stop": "500us"}, True)],
-    ids=["reads afterwards", "never reads", "keeps up", "gets them late", "gets them at drawn times", "never gets them",
-         "keeps up on Linux", "reads afterwards on Linux", "never reads on Linux"])
+    ids=["reads afterwards", "never reads", "keeps up", "gets them late", "gets them at drawn times",
+         "never gets them", "keeps up on Linux", "reads afterwards on Linux", "never reads on Linux"])
 def test_a_player_that_reads_late_gives_no_loads(lab, changes, is_late):
     output = lab.run(experiment(
         program("all", GUESTS / "transport", "{index}", "{flows}"), topology=fat_tree(1, 1, 4),
@@ -184,8 +184,10 @@ def test_an_own_tcp_player_that_reads_late_gives_no_load(lab, stack, is_late):
         print(carried, file=open("carried.csv", "a"), flush=True)
     """
     send = "import socket; socket.create_connection(('h0', 9)).sendall(bytes(20_000))"
-    settings = listing(lab, [(1, 0, 30_000, 1000), (1, 0, 30_000, 6000)], "tcp", host={"stack": stack}, stop="50ms")
-    settings["programs"] = [python(0, receive + "    # {flows}"), python(1, send + "  # {flows}", start="2ms")]
+    settings = listing(lab, [(1, 0, 30_000, 1000), (1, 0, 30_000, 6000)], "tcp", stop="50ms",
+                       host={"stack": stack})
+    settings["programs"] = [python(0, receive + "    # {flows}"),
+                            python(1, send + "  # {flows}", start="2ms")]
     output = lab.run(settings)
     assert output.table("loads.csv")[0]["late_bytes"] == str(20_000 * is_late)
     assert (output.summary["flows"]["carried_load"] is None) == is_late

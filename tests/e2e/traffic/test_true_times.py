@@ -38,10 +38,12 @@ SINK = "socat -u TCP-LISTEN:9 /dev/null"
 
 @pytest.mark.parametrize(("beside", "host", "is_known"), [
     ("sleep", {"cpu": "counted"}, True), ("sink", {}, True), ("sink", {"stack": "linux"}, True),
-    ("sink", {"byte_cost": "500ps"}, False), ("helper", {}, True), ("helper", {"byte_cost": "500ps"}, False)], ids=str)
+    ("sink", {"byte_cost": "500ps"}, False), ("helper", {}, True),
+    ("helper", {"byte_cost": "500ps"}, False)], ids=str)
 def test_the_carried_load_of_tcp_beside_another_process_is_right_or_null(lab, beside, host, is_known):
     player = f"exec {GUESTS / 'tcp'} {{index}} {{flows}}"
-    commands = {"sleep": [player, "exec sleep 1"], "sink": [player, f"exec {SINK}"], "helper": [f"{SINK} & {player}"]}
+    commands = {"sleep": [player, "exec sleep 1"], "sink": [player, f"exec {SINK}"],
+                "helper": [f"{SINK} & {player}"]}
     output = lab.run(experiment(
         *(program("0-3", "sh", "-c", command, expect="any") for command in commands[beside]),
         program(4, "socat", "-u", "/dev/zero", "TCP:h0:9", start="2ms", expect="any"),
