@@ -206,8 +206,7 @@ Change Survey::change_of(const Path& path, const struct stat& status) const {
       has_same_content(path, status))
     return Change::kNone;
   // Two machines may have written theirs within one tick of the clock.
-  if (is_software(path) && !lacks_content(path) && is_foreign(path, path.parent_path()) &&
-      !has_same_content(path, status))
+  if (!lacks_content(path) && is_foreign(path, path.parent_path()) && !has_same_content(path, status))
     return Change::kElsewhere;
   if ((stamp == nullptr || (!is_folder && stamp->changed_ns != ns_of(status.st_ctim))) &&
       is_foreign(path, path.parent_path()))

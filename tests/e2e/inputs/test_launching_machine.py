@@ -187,7 +187,9 @@ def test_a_system_file_that_a_script_names_is_known_on_any_machine(lab, machine,
 
 
 @needs_root
-def test_not_by_a_date_that_another_machines_file_has_too(lab):
+@pytest.mark.parametrize("place", ["/opt", "exp/data"])
+def test_not_by_a_date_that_another_machines_file_has_too(lab, place):
+    (lab.path / "exp/data").mkdir(parents=True)
     put(lab.path, {"a/tool/version": "", "b/tool/version": ""})
     files = sorted(lab.path.glob("?/tool/version"))
     for _ in range(100):
@@ -197,8 +199,9 @@ def test_not_by_a_date_that_another_machines_file_has_too(lab):
             break
     else:
         pytest.skip("this kernel dates every change apart")
-    output = begun(lab, "cat /opt/tool/version", lambda *words: on(lab, "mount --bind a /opt", *words))
-    assert on(lab, "mount --bind b /opt", "resume", "out", *ONE).wait(PATIENCE_S) == 1
+    output = begun(lab, f"cat {place.removeprefix('exp/')}/tool/version",
+                   lambda *words: on(lab, f"mount --bind a {place}", *words))
+    assert on(lab, f"mount --bind b {place}", "resume", "out", *ONE).wait(PATIENCE_S) == 1
     assert "another machine" in output.summary["reason"]
 
 
