@@ -36,7 +36,7 @@ bool is_closed_mode(uint64_t mode);
 void replace_file_durably(const Path& path, ByteView bytes);
 
 // The same, and on ext4 and XFS nobody sees the new content before it would survive. Until then readers may
-// get `stand_in`, or go on from that to `bytes`. So the two are of one length, and differ in one early word.
+// get `stand_in`, or go on from that to `bytes`. So the two differ only in one early word and a last blank.
 void replace_file_once_durable(const Path& path, ByteView bytes, ByteView stand_in);
 
 // Removes what a process left that died in one of those.

@@ -30,12 +30,6 @@ std::string text_of(const Json& summary) {
   return summary.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
-// The same text but for its status, whose names are no shorter than this one.
-std::string still_running(std::string text) {
-  const size_t from = text.find(R"("status": )"), length = text.find(',', from) - from;
-  return text.replace(from, length, fmt::format("{:<{}}", R"("status": "running")", length));
-}
-
 // Those of a run that goes on would count its unfinished flows as ones that never finish.
 void withdraw_closing_figures(Json& summary) {
   const auto flows = summary.find("flows");
@@ -138,6 +132,13 @@ Json ResultWriter::summary_json(const RunState& state) const {
           {"trace", trace_json(experiment.trace)},
           {"flows", Json()},
           {"jobs", Json::array()}};
+}
+
+// No status has a shorter name.
+std::string still_running(std::string text) {
+  const size_t from = text.find(R"("status": )"), length = text.find(',', from) - from;
+  text.pop_back();
+  return text.replace(from, length, fmt::format("{:<{}}", R"("status": "running")", length));
 }
 
 void restate_summary(const Path& folder, RunState::Status status, const std::string& reason) {

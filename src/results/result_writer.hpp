@@ -18,6 +18,10 @@
 
 namespace slowlight {
 
+// What stands in for the last summary until that is durable: the same text but for its status, and without
+// the last newline, since rsync takes a file of the same size and second for the same.
+std::string still_running(std::string text);
+
 class ResultWriter {
  public:
   // `experiment` must outlive the writer, and `description` is its experiment.yaml. An earlier summary keeps

@@ -47,6 +47,15 @@ TEST_F(ResultWriterTest, add_epoch_counts_a_packet_on_a_wire_as_in_flight) {
   EXPECT_THAT(read_file(folder_ / "epochs.csv"), testing::EndsWith("\n0,0,1000,0.5,,500000,compute,0,\n"));
 }
 
+TEST_F(ResultWriterTest, the_stand_in_for_the_last_summary_has_another_size_and_any_mix_of_the_two_is_whole) {
+  writer_.publish({.status = RunState::Status::kComplete});
+  const std::string last = read_file(folder_ / "summary.json"), stand_in = still_running(last);
+  EXPECT_LT(stand_in.size(), last.size());
+  EXPECT_EQ(nlohmann::json::parse(stand_in)["status"], "running");
+  for (size_t cut = last.find("reason"); cut <= stand_in.size(); ++cut)
+    EXPECT_EQ(stand_in.substr(0, cut) + last.substr(cut), stand_in + '\n');
+}
+
 TEST_F(ResultWriterTest, add_epoch_refuses_a_gap) {
   EXPECT_THROW(writer_.add_epoch({.start = time_from_ns(1), .end = time_from_ns(2)}, {}), Error);
 }
