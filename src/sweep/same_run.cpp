@@ -1,5 +1,7 @@
 #include "sweep/same_run.hpp"
 
+#include <regex>
+
 #include "base/temporary_folder.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/local_disk.hpp"
@@ -16,11 +18,43 @@ std::optional<History> history_if_unfinished(const Path& folder) {
   return load_manifests(ledger);
 }
 
-// The file's name, less its digits.
+// The file's name, less its digits and what joins an array job's two numbers.
 std::string without_numbers(const Path& file) {
-  std::string name = file.filename();
-  std::erase_if(name, [](unsigned char c) { return std::isdigit(c); });
-  return name;
+  static const std::regex kNumbers("[0-9]+(_[0-9]+)*");
+  return std::regex_replace(file.filename().native(), kNumbers, "");
+}
+
+// What a process, by its folder in /proc, has open for writing. Nothing if it has gone, or is another user's.
+std::vector<Path> outputs_of(const Path& process) {
+  std::vector<Path> outputs;
+  std::error_code gone;
+  for (fs::directory_iterator fd(process / "fd", gone); !gone && fd != end(fd); fd.increment(gone)) {
+    std::error_code closed;
+    const fs::perms access = fd->symlink_status(closed).permissions();
+    if (!closed && (access & fs::perms::owner_write) != fs::perms::none)
+      outputs.push_back(fs::read_symlink(*fd, closed));
+  }
+  return outputs;
+}
+
+// Where this process's standard output and error go, also through filters such as tee.
+std::set<Path> own_logs() {
+  std::error_code gone;
+  std::vector<Path> ahead = {fs::read_symlink("/proc/self/fd/1", gone),
+                             fs::read_symlink("/proc/self/fd/2", gone)};
+  std::set<Path> logs;
+  while (!ahead.empty()) {
+    const Path output = std::move(ahead.back());
+    ahead.pop_back();
+    if (!logs.insert(output).second || !output.native().starts_with("pipe:")) continue;
+    for (fs::directory_iterator process("/proc", gone); !gone && process != end(process);
+         process.increment(gone)) {
+      std::error_code closed;
+      if (fs::read_symlink(process->path() / "fd/0", closed) == output)
+        std::ranges::move(outputs_of(*process), std::back_inserter(ahead));
+    }
+  }
+  return logs;
 }
 
 // A job's log appears in the folder where the job starts, which Python may list at any import. The run in
@@ -51,10 +85,8 @@ std::vector<std::string> logs_of_jobs(const Path& folder, const History& begun,
   std::vector<std::string> left;
   if (!is_listed) return left;
   std::set<std::string> own;
-  for (const char* stream : {"/proc/self/fd/1", "/proc/self/fd/2"}) {
-    std::error_code closed;
-    if (const Path log = fs::read_symlink(stream, closed); log.parent_path() == here)
-      own.insert(without_numbers(log));
+  for (const Path& log : own_logs()) {
+    if (log.parent_path() == here) own.insert(without_numbers(log));
   }
   for (const auto& entry : fs::directory_iterator(here)) {
     if (is_regular_file(entry.symlink_status()) && !known.contains(entry.path().filename()) &&

@@ -105,6 +105,18 @@ def test_a_run_goes_on_beside_a_new_log_but_not_beside_a_new_input(lab, submit, 
     assert submit().wait(PATIENCE_S) == 2
 
 
+def test_so_it_does_beside_an_array_jobs_log_that_is_written_through_a_pipe(lab, submit, unfinished):
+    (lab.inputs / "run-2.log").write_text("A plain job's in between")
+    log = lab.inputs / "run-10_1.log"
+    filters = subprocess.Popen(["sh", "-c", 'cat | tee "$0" >/dev/null', log], stdin=subprocess.PIPE)
+    lab.processes.append(filters)
+    with filters.stdin as pipe:
+        os.write(pipe.fileno(), b"Both filters are at work\n")
+        wait_until(lambda: log.exists() and log.read_text())
+        assert submit(log=pipe).wait(PATIENCE_S) == 0
+    assert unfinished.text(0) == "a.sh data e.yaml data/late\nbegun\nold"
+
+
 @pytest.mark.parametrize("script", SCRIPTS)
 def test_a_guest_s_workers_option_is_not_the_line_s(lab, submit, script):
     (lab.inputs / "e.yaml").write_text(yaml.safe_dump(experiment(program(0, "echo"))))
