@@ -226,14 +226,19 @@ void Pinner::survey_neighbours(const Path& folder) {
   });
 }
 
-// Python lists the folders of its module path unasked, and the survey keeps only hashes of their names.
+// Python lists the folders of its module path unasked, and the survey keeps only hashes of their names. A
+// large one is slow to list, so it must hold a module.
 void Pinner::pin_listings_beside_python() {
   const Mounts mounts;
   for (const Path& folder : visibility_.naming_passages()) {
     if (mounts.holds_silent(folder)) continue;
     as_precaution([&] {
-      if (originals_.names(folder).names.size() > kSurveyedEntriesMax) return;
-      if (mode_for_copy(entry(folder)) == mode_for_copy(entry(std::string(kWorkingFolder)))) content(folder);
+      const auto is_module = [&](const std::string& name) {
+        return name.ends_with(".py") || originals_.entry(folder / name / "__init__.py").exists();
+      };
+      if (originals_.names(folder).names.size() <= kSurveyedEntriesMax ||
+          std::ranges::any_of(visibility_.offered_in(folder), is_module))
+        content(folder);
     });
   }
 }

@@ -90,9 +90,12 @@ def test_the_neighbours_in_a_listing_are_those_of_the_launch(lab, removed, statu
     assert listed == (set() if status else {"notes"})
 
 
-def test_python_lists_the_folder_of_a_shown_package_though_a_neighbour_has_gone(lab):
-    put(lab.path, {"notes": ""})
-    lab.path.chmod(0o755)  # the names in a closed folder are not stored unasked
+@pytest.mark.parametrize("mode, others", [(0o755, 0), (0o700, 0), (0o755, 10_000)])
+def test_python_lists_the_folder_of_a_shown_package_though_a_neighbour_has_gone(lab, mode, others):
+    put(lab.path, {"notes": "", **{f"other{number}": "" for number in range(others)}})
+    if others:
+        put(lab.path, {"traces/__init__.py": ""})
+    lab.path.chmod(mode)
     output = interrupted(lab, "sleep 1; PYTHONPATH=.. /usr/bin/python3 -Sc 'import traces; print(1)'")
     (lab.path / "notes").unlink()
     slowlight("resume", output.path, *ONE)
