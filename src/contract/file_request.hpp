@@ -88,11 +88,13 @@ inline constexpr std::string_view kPlaceUsed = "/experiment/";
 // To the folder above that, once a guest has looked into it or any higher.
 inline constexpr std::string_view kWayUp = "/experiment/..";
 
-// These two, followed by a real path, only leave a record of how guests came to it, for `pack`. The answer is
-// a miss, and is in no identity. A guest used a file, or listed a folder, by that absolute path.
+// These three, followed by a real path, only leave a record of how guests came to it, for `pack`. The answer
+// is a miss, and is in no identity. A guest used a file, or listed a folder, by that absolute path.
 inline constexpr std::string_view kUsedInFull = kOwnPlace;
 // It went up, and came back down through that folder by its real name.
 inline constexpr std::string_view kUsedOnWayDown = kWayUp;
+// It gave that absolute path itself, where a link's text might have led it there.
+inline constexpr std::string_view kGivenInFull = kPlaceUsed;
 
 // The real path in such a question. Empty if it is none.
 constexpr std::string_view path_in(std::string_view start, std::string_view question) {

@@ -25,12 +25,13 @@ bool names_the_user(const Path& path) {
          std::count(path.begin(), path.end(), user) != 0;
 }
 
-void refuse_users_name(const Path& path) {
+void refuse_users_name(const Path& path, bool is_only_listed = false) {
   if (!names_the_user(path)) return;
   throw InputError(
-      "the pack would have your user name, in {}. Reach that through a link in the experiment's folder, "
-      "and sweep again.",
-      path.string());
+      "the pack would have your user name, in {}. {}, and sweep again.", path.string(),
+      is_only_listed
+          ? "Programs only listed it. Put its folder under `hide` and the wanted files there under `show`"
+          : "Reach that through a link in the experiment's folder");
 }
 
 // A project may lie in one of these, among the software. The longest come first.
@@ -152,7 +153,10 @@ Path PackedFiles::write(const Path& root) {
   std::vector<Path> folders = {root / home};
   for (const auto& [path, file] : files_) {
     const Path place = place_of(path);
-    for (const Path& name : {path, file.target}) refuse_users_name(name);
+    const auto next = files_.upper_bound(path);
+    const bool is_only_listed =
+        file.known == Known::kName && (next == files_.end() || !is_within(next->first, path));
+    for (const Path& name : {path, file.target}) refuse_users_name(name, is_only_listed);
     create_directories(file.pin.kind == EntryKind::kFolder ? folders.emplace_back(place)
                                                            : place.parent_path());
     if (file.known == Known::kName && !file.copy.empty()) close_like(file.copy, root);

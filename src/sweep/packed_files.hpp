@@ -66,10 +66,11 @@ class PackedFiles {
   static bool is_true_link(const Pin& pin);
   static bool is_readers(const StoredInputs& run, const Path& path);
 
-  // `use` is kUsedInFull or kUsedOnWayDown.
+  // `use` is kUsedInFull, kGivenInFull or kUsedOnWayDown.
   static std::vector<Path> recorded(const StoredInputs& run, std::string_view use);
   std::vector<Path> led_to_by(const StoredInputs& run, const Pin& pin) const;
-  void refuse_written_paths(const StoredInputs& run, const std::vector<Path>& told) const;
+  void refuse_written_paths(const StoredInputs& run, const std::vector<Path>& told,
+                            std::string_view use) const;
   void refuse_fixed_paths(const StoredInputs& run, std::vector<Path> told) const;
 
   Path folder_;

@@ -123,9 +123,11 @@ std::vector<Path> PackedFiles::led_to_by(const StoredInputs& run, const Pin& pin
   return folders;
 }
 
-// Guests may have got a path from a file, though the settings give it too.
-void PackedFiles::refuse_written_paths(const StoredInputs& run, const std::vector<Path>& told) const {
-  std::vector<Path> used = recorded(run, contract::kUsedInFull);
+// Guests may have got a path from a file, though the settings give it too, or a link leads there.
+void PackedFiles::refuse_written_paths(const StoredInputs& run, const std::vector<Path>& told,
+                                       std::string_view use) const {
+  std::vector<Path> used = recorded(run, use);
+  for (Path& path : used) path = path.lexically_normal();
   std::erase_if(used, [&](const Path& path) { return is_installed(path) || is_readers(run, path); });
   std::set<Path> tops(told.begin(), told.end());
   std::erase_if(tops, [&](const Path& top) { return !leads_to_any(top, used); });
@@ -175,7 +177,8 @@ void PackedFiles::refuse_fixed_paths(const StoredInputs& run, std::vector<Path> 
         "path or {{folder}}, or link with -rpath '$ORIGIN/...', and sweep again.",
         path.string());
   }
-  refuse_written_paths(run, given);
+  refuse_written_paths(run, given, contract::kUsedInFull);
+  refuse_written_paths(run, {told.begin() + std::ssize(given), told.end()}, contract::kGivenInFull);
 }
 
 }  // namespace slowlight

@@ -81,6 +81,7 @@ class Places {
     const bool is_step = pin.kind == EntryKind::kFolder && pin.question == FileQuestion::kEntry;
     if (is_below(pin.path + '/', std::string(contract::kWayUp)) ||
         is_below(pin.path + '/', std::string(contract::kOwnPlace)) ||
+        is_below(pin.path, std::string(contract::kGivenInFull)) ||
         (is_step && is_below(folder_ + '/', pin.path)))
       return std::nullopt;
     for (const auto& [name, path] : found_) {

@@ -103,6 +103,7 @@ struct Node {
   bool is_made = false;        // its blob, by the worker, as it is read
   bool withheld = false;       // a marker for a file that guests may not see, until that has been reported
   bool is_data = false;        // that file, or one that this folder's listing lacks, is the user's
+  bool was_given = false;      // a guest has come to it by an absolute path
   bool covers = false;         // a layer below has this name, so its removal must leave a marker
   uint16_t permissions;
   uint32_t references = 0;  // its folder's, and each open file's

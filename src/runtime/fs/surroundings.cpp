@@ -83,6 +83,15 @@ bool strip_name(std::string_view& path, std::string_view name) {
   return true;
 }
 
+bool may_be_users(const Node& node, std::string_view path) {
+  constexpr std::string_view kOthers[] = {"/bin/", "/etc/", "/experiment/", "/lib/",       "/lib64/",
+                                          "/nix/", "/opt/", "/sbin/",       "/slowlight/", "/usr/"};
+  if (node.way == Way::kFromAbove || node.zone == Zone::kWorking || path.empty()) return false;
+  return std::ranges::none_of(kOthers, [&](std::string_view top) {
+    return path.starts_with(top) && (top == "/experiment/" || !real_path_of(0).starts_with(top));
+  });
+}
+
 }  // namespace
 
 Node* level_at(const Node& folder, std::string_view name) {
@@ -103,13 +112,15 @@ void note_step_to(Node& level, std::string_view name) {
 }
 
 void note_use(const Node& folder, std::string_view path) {
-  constexpr std::string_view kOthers[] = {"/bin/", "/etc/", "/experiment/", "/lib/",       "/lib64/",
-                                          "/nix/", "/opt/", "/sbin/",       "/slowlight/", "/usr/"};
-  if (folder.way == Way::kFromAbove || folder.zone == Zone::kWorking || path.empty()) return;
-  for (const std::string_view top : kOthers) {
-    if (path.starts_with(top) && (top == "/experiment/" || !real_path_of(0).starts_with(top))) return;
-  }
-  leave_record(kUsedInFull, path);
+  if (may_be_users(folder, path)) leave_record(kUsedInFull, path);
+}
+
+void note_given(Node& node, std::string_view path) {
+  if (node.was_given || !node.from_launcher || path.starts_with(deep_path(kDeepLevels)) ||
+      !may_be_users(node, path))
+    return;
+  node.was_given = true;
+  leave_record(kGivenInFull, path);
 }
 
 std::string_view beyond_levels(const Node& folder) {

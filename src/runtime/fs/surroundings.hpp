@@ -22,6 +22,9 @@ void note_step_to(Node& level, std::string_view name);
 // Leaves a record if `folder` was reached by an absolute path, and `path` in it may be the user's.
 void note_use(const Node& folder, std::string_view path);
 
+// The same, once for each node, if a guest itself gave that absolute path to it.
+void note_given(Node& node, std::string_view path);
+
 // The real path of the folder above this one, if this is the top level and lies below another. Else empty.
 std::string_view beyond_levels(const Node& folder);
 

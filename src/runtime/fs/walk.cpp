@@ -24,6 +24,7 @@ class Walk {
 
   long find(Node& start, std::string_view path, bool follow_last, Place& place) {
     const long error = walk(start, path, follow_last, place);
+    if (error == 0 && place.node != nullptr && path.starts_with('/')) note_given(*place.node, path);
     return went_beyond_ ? weigh_way_by_root(start, path, follow_last, place, error) : error;
   }
 

@@ -135,6 +135,25 @@ def test_so_is_one_below_a_folder_that_a_setting_gives(lab, script, is_refused):
     assert "job has the absolute" in slowlight("pack", "out", "-o", "pack", cwd=lab.path, status=2).stderr
 
 
+@pytest.mark.parametrize("script", ["cat link/conf {}/lab/conf", "cd {}/lab; cat conf $HOME/link/conf"])
+def test_so_is_one_to_which_a_link_leads_too(lab, script):
+    root = lab.path / "project"
+    file = project(root, script.format(root), files={"lab/conf": "64"}, show=["link"])
+    (file.parent / "link").symlink_to(root / "lab")
+    slowlight("sweep", file, "--vary", "seed=1", "-o", lab.path / "out", *ONE)
+    assert "job has the absolute" in slowlight("pack", "out", "-o", "pack", cwd=lab.path, status=2).stderr
+
+
+def test_a_neighbour_that_has_the_users_name_is_to_be_hidden(lab):
+    file = project(lab.path / "project", "ls ../data", show=["../data/a"],
+                   files={"data/a": "", "data/alice": ""})
+    env = {**os.environ, "USER": "alice"}
+    slowlight("sweep", file, "--vary", "seed=1", "-o", lab.path / "out", *ONE)
+    assert "`hide`" in slowlight("pack", "out", "-o", "pack", cwd=lab.path, env=env, status=2).stderr
+    slowlight("sweep", file, "--vary", "seed=1", "--set", "hide=[../data]", "-o", lab.path / "hid", *ONE)
+    slowlight("pack", "hid", "-o", "pack", cwd=lab.path, env=env)
+
+
 def test_one_in_a_comment_is_not(lab):
     file = project(lab.path / "project", f"#!/bin/sh\n# usage: {lab.path}/project/exp/job\necho hi",
                    programs=[program(0, "./job")])
