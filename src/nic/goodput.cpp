@@ -58,10 +58,17 @@ void GoodputMeter::count_late(VirtualTime came, uint64_t bytes) {
   list({kNever, bytes, {.basis = load_.covers(came) ? kLateOut : kLateIn}});
 }
 
-void GoodputMeter::count_reporter(int process) {
+bool GoodputMeter::count_reporter(int process) {
   const auto [came, read] = streams_.take_bytes_of(process);
   if (came != 0) list({kNever, came, {.basis = contract::GoodputBasis::kToReporter}});
   if (read != 0) list({kNever, read, {.basis = contract::GoodputBasis::kReadByReporter}});
+  return came + read != 0;
+}
+
+void GoodputMeter::count_late_streams(int process) {
+  const auto [came, read] = streams_.take_bytes_of(process);
+  if (came != read)
+    count_late(came > read ? load_.from : kNever, std::max(came, read) - std::min(came, read));
 }
 
 void GoodputMeter::note_unread(const Bearer& bearer, uint32_t bytes, bool is_datagram) {

@@ -105,8 +105,10 @@ class GoodputMeter {
     if (load_.covers(time)) streams_.bytes_at(port).read += bytes;
   }
 
-  // The process says what it has carried. See ReporterLoadSample.
-  void count_reporter(int process);
+  // The process says what it has carried. See ReporterLoadSample. Returns whether it has had streams.
+  bool count_reporter(int process);
+  // If not, it may have read those of this ancestor.
+  void count_late_streams(int process);
 
   // A player has read so many bytes for the first time.
   void count_report(VirtualTime time, contract::FlowKey flow, uint64_t bytes);

@@ -1,8 +1,8 @@
 // What waits at each of the players' UDP ports, for a stack that does not say when a datagram leaves its
 // socket. A port's datagrams are read in order, so sums are enough.
 //
-// A read may cut a datagram short, or join several. So both bytes and datagrams are counted, and nothing is
-// left once either runs out.
+// A read may cut a datagram short, or join several. So both bytes and datagrams are counted, and the last
+// datagram takes what was cut off.
 #pragma once
 
 #include <algorithm>
@@ -46,8 +46,8 @@ class UnreadDatagrams {
     uint64_t bytes = 0, datagrams = 0;
 
     uint64_t take(uint64_t most) {
-      const uint64_t taken = std::min(most, bytes);
-      if (datagrams <= 1 || (bytes -= taken) == 0) {
+      const uint64_t taken = datagrams <= 1 ? bytes : std::min(most, bytes);
+      if ((bytes -= taken) == 0) {
         *this = {};
       } else {
         --datagrams;

@@ -57,7 +57,10 @@ void mark_opener(const Node& file) {
 void mark_writer(const Node& file, std::string_view bytes) {
   if (file.parent != file_system().working_folder) return;
   const bool reports_load = link::port().config.has_traffic && file.name == kCarriedFile;
-  if (reports_load) goodput_meter().count_reporter(this_process().pid);
+  if (reports_load && !goodput_meter().count_reporter(this_process().pid)) {
+    for (const Process* above = this_process().parent; above; above = above->parent)
+      goodput_meter().count_late_streams(above->pid);
+  }
   if (all_programs().size() < 2) return;
   if (reports_load) leave_mark(JournalRecord::Kind::kAppend, kCarriedByFile, bytes);
   if (file.name == kCountersFile) leave_mark(JournalRecord::Kind::kAppend, kCountersByFile, bytes);

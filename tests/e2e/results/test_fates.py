@@ -172,18 +172,31 @@ def test_a_batch_that_is_read_across_the_periods_end_is_late(lab):
 
 @pytest.mark.parametrize("stack", ["model", "linux"])
 @pytest.mark.parametrize("is_late", [False, True])
-def test_an_own_tcp_player_that_reads_late_gives_no_load(lab, stack, is_late):
+@pytest.mark.parametrize("kind", ["tcp", "child", "headers"])
+def test_an_own_player_that_reads_late_gives_no_load(lab, stack, is_late, kind):
     receive = f"""
         import os, socket, time
-        peer = socket.create_server(("", 9)).accept()[0]
+        if "{kind}" == "headers":
+            peer = socket.socket(type=socket.SOCK_DGRAM)
+            peer.bind(("", 9))
+            read = lambda: 1000 * len(peer.recv(1))
+        else:
+            server = socket.create_server(("", 9))
+            if "{kind}" == "child" and os.fork():
+                time.sleep(1)
+            peer = server.accept()[0]
+            read = lambda: len(peer.recv(1 << 16))
         time.sleep({0.02 * is_late})
         first, end = (int(os.environ["SLOWLIGHT_LOAD_%s_NS" % name]) for name in ("FROM", "TO"))
         carried = 0
-        while data := peer.recv(1 << 16):
-            carried += len(data) * (first <= time.monotonic_ns() < end)
+        while count := read():
+            carried += count * (first <= time.monotonic_ns() < end)
         print(carried, file=open("carried.csv", "a"), flush=True)
     """
     send = "import socket; socket.create_connection(('h0', 9)).sendall(bytes(20_000))"
+    if kind == "headers":
+        send = ("import socket; s = socket.socket(type=socket.SOCK_DGRAM);"
+                "[s.sendto(bytes(size), ('h0', 9)) for size in [1000] * 20 + [0]]")
     settings = listing(lab, [(1, 0, 30_000, 1000), (1, 0, 30_000, 6000)], "tcp", stop="50ms",
                        host={"stack": stack})
     settings["programs"] = [python(0, receive + "    # {flows}"),
