@@ -87,4 +87,4 @@ def test_a_costly_start_of_programs_is_part_of_the_prediction(lab):
         "stop": "3s", "topology": fat_tree(1, 1, 8),
         "programs": [{"hosts": "all", "run": ["/usr/bin/python3", "-Sc", script]}]}))
     plan = json.loads(slowlight("plan", lab.inputs / "e.yaml", "--threads", 1, "--json").stdout)
-    assert plan["predictions"][0]["wall_s"] > once_s
+    assert plan["predictions"][0]["wall_s"] > 2 * once_s
