@@ -14,7 +14,7 @@ namespace slowlight::verify_command {
 namespace {
 
 std::vector<verify::Finding> findings_of(const Path& folder) {
-  return earlier::verify_any_folder(folder, job_sizes(recorded_experiment(folder)));
+  return earlier::verify_any_folder(folder, plan_of(recorded_experiment(folder)));
 }
 
 int print_findings(const Path& folder) {

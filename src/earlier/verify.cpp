@@ -168,7 +168,7 @@ class Rules final : public Model14Rules {
 
 }  // namespace
 
-std::vector<verify::Finding> verify_any_folder(const Path& folder, const verify::JobSizes& jobs) {
+std::vector<verify::Finding> verify_any_folder(const Path& folder, const verify::Plan& plan) {
   const json summary = verify::read_summary(folder).json;
   const json model = summary.value("model", json(1));
   if (!model.is_number_integer()) throw BadRecord("summary.json: the model is not a number");
@@ -177,7 +177,8 @@ std::vector<verify::Finding> verify_any_folder(const Path& folder, const verify:
   const auto rules = model == kModel ? std::make_unique<verify::Rules>()
                      : model == 14   ? std::make_unique<Model14Rules>()
                                      : std::make_unique<Rules>(summary, model);
-  if (model > 5) rules->job_sizes = jobs;
+  if (model > 5) rules->plan.job_sizes = plan.job_sizes;
+  if (model == kModel) rules->plan.flows = plan.flows;  // their ideal times are today's
   return verify::verify_folder(folder, *rules);
 }
 

@@ -6,6 +6,6 @@
 namespace slowlight::earlier {
 
 // As verify::verify_folder(), for one that any release may have written.
-std::vector<verify::Finding> verify_any_folder(const Path& folder, const verify::JobSizes& jobs);
+std::vector<verify::Finding> verify_any_folder(const Path& folder, const verify::Plan& plan);
 
 }  // namespace slowlight::earlier

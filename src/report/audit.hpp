@@ -11,10 +11,10 @@ namespace slowlight {
 // Nothing if the record is missing, damaged, closed to this user, or of a later release.
 std::optional<Experiment> recorded_experiment(const Path& folder);
 
-// None unless there is a flow file or a trace, since the tables have all flows of other jobs.
-verify::JobSizes job_sizes(const std::optional<Experiment>& experiment);
+// The experiment must outlive it.
+verify::Plan plan_of(const std::optional<Experiment>& experiment);
 
 // What `verify` finds, as the page takes it.
-nlohmann::json audit_of(const Path& folder, const verify::JobSizes& jobs);
+nlohmann::json audit_of(const Path& folder, const verify::Plan& plan);
 
 }  // namespace slowlight

@@ -116,7 +116,7 @@ json comparison_of(const std::vector<RunGroup>& groups, const Gaps& gaps, const 
 }
 
 json audit_of_damaged(const Path& folder) try {
-  return audit_of(folder, job_sizes(recorded_experiment(folder)));
+  return audit_of(folder, plan_of(recorded_experiment(folder)));
 } catch (const std::exception&) {
   return json::array();  // the reason why it could not be read is all that is known
 }

@@ -196,19 +196,19 @@ ReportedRun read_run(const Path& folder, std::optional<int64_t> flow) try {
   const RunNetwork network = experiment ? network_of(*experiment) : RunNetwork();
   auto figures =
       std::async(std::launch::async, [&] { return run_figures(tables, run.summary, network, flow); });
-  auto audit = std::async(std::launch::async, [&, jobs = job_sizes(experiment)] {
-    return snapshot ? nlohmann::json::array() : audit_of(folder, jobs);
+  auto audit = std::async(std::launch::async, [&, plan = plan_of(experiment)] {
+    return snapshot ? nlohmann::json::array() : audit_of(folder, plan);
   });
   identify(run);
   if (experiment && experiment->traffic) {
     run.ideal_terms = {fmt::format("{} ns in the hosts", to_ns(least_host_delays(experiment->host))),
                        fmt::format("an MTU of {}", experiment->topology.mtu)};
   }
-  if (experiment) note_data_files(run, std::move(*experiment));
   run.load = played_load(folder, run.summary);
   if (!run.is_aborted()) run.flows = read_flow_samples(tables, run.summary);
   run.figures = figures.get();
   run.figures["audit"] = audit.get();
+  if (experiment) note_data_files(run, std::move(*experiment));
   run.figures["folder"] = folder.string();
   return run;
 } catch (const YAML::Exception& error) {

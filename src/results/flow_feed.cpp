@@ -43,9 +43,13 @@ void FlowFeed::pass_on() {
   });
 }
 
-ExpectedFlow& FlowFeed::front() {
+bool FlowFeed::has_more() {
   if (taken_ == ready_.size()) pass_on();
-  CHECK(taken_ < ready_.size());
+  return taken_ < ready_.size();
+}
+
+ExpectedFlow& FlowFeed::front() {
+  CHECK(has_more());
   return ready_[taken_];
 }
 

@@ -26,6 +26,8 @@ class FlowFeed {
   // Both outlive it, and nobody else uses `ideals` meanwhile. Without those the flows come untimed.
   FlowFeed(const TrafficSettings& traffic, IdealTimes* ideals);
 
+  bool has_more();
+
   // There must be one left. It stays until pop().
   ExpectedFlow& front();
   void pop() { ++taken_; }

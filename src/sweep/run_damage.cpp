@@ -21,7 +21,7 @@ std::optional<std::string> damage_to(const ReportedRun& run, bool was_resumed) {
 }
 
 bool is_sound(const Path& run) try {
-  return std::ranges::none_of(earlier::verify_any_folder(run, job_sizes(recorded_experiment(run))),
+  return std::ranges::none_of(earlier::verify_any_folder(run, plan_of(recorded_experiment(run))),
                               &verify::Finding::fails);
 } catch (const std::bad_alloc&) {
   throw;

@@ -47,6 +47,7 @@ void Jobs::open(const Settings& settings) {
   if (!has_collectives_ && !has_file_) return;
   row_.emplace(record_.folder / "job_flows.csv", "flow,after,delay_ns,due_ns,earliest_ns,latency_ns");
   if (!row_->next()) row_.reset();
+  if (row_ && record_.rules.plan.flows) planned_ = record_.rules.plan.flows();
   // Room that is never written costs nothing, and growing would copy all.
   constexpr uintmax_t kUsualRowBytesMin = 24, kReservedMax = 1 << 25;
   past_.reserve(std::min(file_size(record_.folder / "job_flows.csv") / kUsualRowBytesMin, kReservedMax));
@@ -94,6 +95,33 @@ std::optional<const char*> Jobs::fault_in_link(const Past& own) const {
       (is_counted ? due_ns - delay_ns == before->done_ns : due_ns - delay_ns >= before->begun_ns))
     return {};
   return "due_ns is not when its wait was over";
+}
+
+void Jobs::check_plan(const FlowRow& flow, const TableReader& row, const Past& own) {
+  const PlannedFlow* plan = planned_->find(flow.id);
+  row.expect(plan != nullptr, "the experiment has no such flow in a job");
+  row.expect(own.earliest_ns == std::min(plan->earliest_ns, kIdealsEndNs),
+             "earliest_ns is not the experiment's");
+  row.expect(row.integer(5) == plan->latency_ns, "latency_ns is not the experiment's");
+  if (plan->after.empty()) return;
+  const auto [due_ns, after, delay_ns] = link_in(row, 1);
+  const bool is_awaited = std::ranges::binary_search(plan->after, after);
+  if (due_ns == kNoEnd || due_ns == flow.start_ns) {  // no report has released it
+    const Past* named = find(after);
+    const auto is_later = [&](int64_t id) {
+      const Past* other = find(id);
+      return named != nullptr && other != nullptr && other->done_ns > named->done_ns;
+    };
+    row.expect(is_awaited && delay_ns == plan->delay_ns && std::ranges::none_of(plan->after, is_later),
+               "after and delay_ns are not those of the last flow that it awaits");
+    return;
+  }
+  const Past* entry = find(plan->entry);
+  const bool is_held_by_entry =
+      entry != nullptr && entry->link.due_ns == due_ns && entry->link.after == after;
+  row.expect((is_awaited && delay_ns == (after == plan->slower ? plan->slower_delay_ns : plan->delay_ns)) ||
+                 is_held_by_entry,
+             "due_ns is not the experiment's delay after a flow that it awaits");
 }
 
 void Jobs::check_links() const {
@@ -212,6 +240,7 @@ Wait Jobs::take(const FlowRow& flow) {
   const Wait wait = read_wait(flow, row, own);
   row.expect(latency_ns <= own.alone_ns + 1 || flow.start_ns + flow.ideal_ns >= kIdealsEndNs,
              "earliest_ns and latency_ns do not fit its ideal_ns");
+  if (planned_) check_plan(flow, row, own);
   past_.push_back(own);
   ++job.flows;
   job.finished += flow.done_ns != kNoEnd ? 1 : 0;
@@ -326,7 +355,7 @@ size_t Jobs::check() {
     throw BadRecord("the summary has {} jobs, but the tables show {}", claimed.size() - late, jobs_.size());
   std::map<std::string, json::const_iterator> rows;
   for (auto row = claimed.begin(); row != claimed.end(); ++row) rows.emplace(row->at("class"), row);
-  const JobSizes& sizes = record_.rules.job_sizes;
+  const JobSizes& sizes = record_.rules.plan.job_sizes;
   for (const auto& [kind, row] : rows) {
     if (sizes.empty()) break;
     if (!sizes.contains(kind)) throw BadRecord("the summary has a job {}, but the experiment has none", kind);

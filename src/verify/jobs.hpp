@@ -97,6 +97,7 @@ class Jobs {
   void book_uses();
   static Link link_in(const TableReader& row, size_t column);  // from its `after` on
   std::optional<const char*> fault_in_link(const Past& own) const;
+  void check_plan(const FlowRow& flow, const TableReader& row, const Past& own);
   void take_trace_ends();
   void check_path(const std::string& key, const Job& job, bool is_done) const;
   void check_table(const char* name, const std::string& labels) const;
@@ -113,7 +114,8 @@ class Jobs {
   const bool has_file_, has_trace_;
   bool has_collectives_ = false;
   std::optional<TableReader> row_;  // at the next flow that is in a job; none after the last
-  std::vector<Past> past_;          // of those before it
+  std::unique_ptr<PlannedFlows> planned_;
+  std::vector<Past> past_;  // of those before it
   std::map<std::string, Job, std::less<>> jobs_;
   std::vector<Use> uses_;  // that are yet to be booked
   Aside booking_;          // alone changes the jobs' ways

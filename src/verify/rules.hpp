@@ -4,13 +4,13 @@
 #include <yaml-cpp/yaml.h>
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
 #include "base/file.hpp"
+#include "verify/plan.hpp"
 
 namespace slowlight::verify {
 
@@ -29,8 +29,6 @@ struct LoadRow {
   bool is_straddled = false;  // its reports do not count
   int64_t late = 0;           // by which they may be wrong
 };
-
-using JobSizes = std::map<std::string, int64_t>;  // how many flows each has, by its class
 
 struct Rules {
   virtual ~Rules() = default;
@@ -67,7 +65,7 @@ struct Rules {
   virtual bool follows(int64_t last_seq, int64_t seq) const { return last_seq < seq; }  // of a host's packets
   virtual bool is_in_loads(int64_t protocol) const { return protocol != 1 && protocol != 58; }  // ICMP is not
 
-  JobSizes job_sizes;  // with the flows after `stop`, which are in no table; empty if they are not known
+  Plan plan;
 };
 
 }  // namespace slowlight::verify

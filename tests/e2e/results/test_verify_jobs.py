@@ -47,3 +47,22 @@ def test_an_ideal_beyond_all_times_that_can_be_told_is_empty(lab, rate, traffic,
     assert len(ideals) == known and max(ideals + begins) < 53 * 86400 * 10**9
     slowlight("verify", output.path)
     slowlight("report", output.path, "-o", lab.path / "report.html")
+
+
+@pytest.mark.parametrize("stop", ["1s", "130us"])
+def test_ideal_times_and_waits_are_held_to_the_experiment(lab, stop):
+    traffic = {"ring_all_reduce": {"size": "400kB", "start": "100us"}}
+    output = lab.run(experiment(PLAYER, topology=fat_tree(1, 2, 2), traffic=traffic, stop=stop))
+    slowlight("verify", output.path)
+    file = output.path / "job_flows.csv"
+    header, *sound = file.read_text().splitlines()
+    rows, flows = output.table("job_flows.csv"), output.table("flows.csv")
+    own = 13
+    sent_before = next(flow["flow"] for flow in flows if flow["src"] == flows[own]["src"])
+    for column, value in (("latency_ns", int(rows[own]["latency_ns"]) - 1), ("after", sent_before),
+                          ("earliest_ns", int(rows[own]["earliest_ns"]) + 1)):
+        forged = ",".join({**rows[own], column: str(value)}.values())
+        file.write_text("\n".join([header, *sound[:own], forged, *sound[own + 1:], ""]))
+        lines = slowlight("verify", output.path, status=1).stdout.splitlines()
+        verdict, = [line for line in lines if line.startswith("The summary matches")]  # not the file's hash
+        assert "BROKEN" in verdict and column in verdict
