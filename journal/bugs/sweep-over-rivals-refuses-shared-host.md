@@ -5,4 +5,4 @@
 - **Cause:** Only the file was searched for a rival that needs the setting.
 - **Fix:** An override of the program or of the NICs counts as such a rival.
 - **Test:** `test_what_the_player_would_not_obey_is_refused_unless_a_rival_needs_it`
-- **Cost:** A single run with such a `--set` is not refused either.
+- **Cost:** A single run with such a `--set` was not refused either, [until later](set-program-lets-unused-delays-pass.md).

@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "experiment/document.hpp"
 #include "experiment/limits.hpp"
+#include "experiment/overrides.hpp"
 #include "experiment/text.hpp"
 #include "experiment/units.hpp"
 #include "kernel/kernel.hpp"
@@ -224,17 +225,18 @@ bool is_about_choices(std::string_view assignment) {
 }
 
 void apply_override(Document& root, const std::string& assignment) {
+  const std::string given = without_varied_mark(assignment);
   constexpr size_t kShownBytes = 200;  // every value keeps a copy
-  const std::string origin = fmt::format("--set {}{}", assignment.substr(0, kShownBytes),
-                                         assignment.size() > kShownBytes ? "..." : "");
-  const size_t equals = assignment.find('=');
-  const auto keys = split(trim(std::string_view(assignment).substr(0, equals)), ".[]");
+  const std::string origin =
+      fmt::format("--set {}{}", given.substr(0, kShownBytes), given.size() > kShownBytes ? "..." : "");
+  const size_t equals = given.find('=');
+  const auto keys = split(trim(std::string_view(given).substr(0, equals)), ".[]");
   if (equals == std::string::npos || keys.empty() || keys.size() > kNestingMax) {
     throw InputError("{}: this is not KEY=VALUE.\nWrite, for example, --set traffic.duration=5ms.", origin);
   }
-  if (trim(std::string_view(assignment).substr(equals + 1)).empty())
+  if (trim(std::string_view(given).substr(equals + 1)).empty())
     throw InputError("{}: the value is missing.\nGive one, or null to remove the key.", origin);
-  Document value = parse_value(assignment.substr(equals + 1), origin);
+  Document value = parse_value(given.substr(equals + 1), origin);
   if (assignment.ends_with(kVariedMark)) mark_as_given(value);
   if (is_removal(value) && keys.size() > 1 && holds_choices(keys[0])) {
     Document& choices = root.entry(keys[0]);

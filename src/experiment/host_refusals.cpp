@@ -83,24 +83,30 @@ void refuse_sockets_settings(const Setting& layer, const HostSettings& kind) {
 
 FilesRuns runs_of(const Document& file) {
   FilesRuns runs{.have_other_programs = file.key == "run" && !names_rdma_player(file),
-                 .have_several_nics = file.key == "nics" && file.has_content() && file.text != "1"};
+                 .have_several_nics = file.key == "nics" && file.has_content() && file.text != "1",
+                 .are_chosen_from = (file.key.starts_with("variants") || file.key.starts_with("scenarios")) &&
+                                    file.has_content()};
   for (const Document& part : file.children) {
     const FilesRuns within = runs_of(part);
     runs.have_other_programs |= within.have_other_programs;
     runs.have_several_nics |= within.have_several_nics;
+    runs.are_chosen_from |= within.are_chosen_from;
   }
   return runs;
 }
 
 void refuse_unused_paths(const Setting& section, const Experiment& experiment, FilesRuns runs,
                          const std::vector<std::string>& overrides) {
-  // A sweep may give such a key other values.
+  // Without a variant, a scenario or a sweep that may change them, this run's programs are all there are.
+  bool may_programs_differ = runs.are_chosen_from;
   for (const std::string& each : overrides) {
+    if (!each.ends_with(kVariedMark)) continue;
+    may_programs_differ |= keys_overlap(each, "programs") || keys_overlap(each, "vars");
     runs.have_several_nics |= keys_overlap(each, "host.nics");
     for (size_t i = 0; i < experiment.programs.size(); ++i)
       runs.have_other_programs |= keys_overlap(each, fmt::format("programs.{}.run.0", i));
   }
-  const bool is_player_alone = experiment.host.rdma && !runs.have_other_programs &&
+  const bool is_player_alone = experiment.host.rdma && !(may_programs_differ && runs.have_other_programs) &&
                                std::ranges::all_of(experiment.programs, is_rdma_player);
   const bool may_loop_back = experiment.host.rdma && !is_player_alone;  // between two queue pairs
   if (const Setting rate = section["internal_rate"];

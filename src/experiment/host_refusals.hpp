@@ -19,6 +19,7 @@ void refuse_sockets_settings(const Setting& layer, const HostSettings& kind);
 struct FilesRuns {
   bool have_other_programs = false;  // than the `rdma` player
   bool have_several_nics = false;
+  bool are_chosen_from = false;  // it has variants or scenarios
 };
 
 // Before a variant, a scenario or a --set has changed it.

@@ -48,6 +48,10 @@ bool keys_overlap(std::string_view first, std::string_view second) {
   return rest_of_left == left.end() || rest_of_right == right.end();
 }
 
+std::string without_varied_mark(const std::string& assignment) {
+  return assignment.ends_with(kVariedMark) ? assignment.substr(0, assignment.rfind(kVariedMark)) : assignment;
+}
+
 void refuse_overlaps(const std::vector<std::string>& assignments, size_t varied) {
   for (size_t later = 0; later < assignments.size(); ++later) {
     const auto second = split(key_of(assignments[later]), ".[]");
@@ -60,7 +64,7 @@ void refuse_overlaps(const std::vector<std::string>& assignments, size_t varied)
           (earlier >= varied && gives(assignments[earlier], {rest_of_second, second.end()}))) {
         throw InputError(
             "{} would replace what {} gives.\nGive the section first, without that key, and then the key.",
-            assignments[later], assignments[earlier]);
+            without_varied_mark(assignments[later]), without_varied_mark(assignments[earlier]));
       }
     }
   }

@@ -185,8 +185,7 @@ Combination Combinations::at(size_t index) const {
     assignments.push_back(keys[key] + '=' + run.values[key]);
     run.overrides.push_back(named_keys.contains(keys[key])
                                 ? fmt::format("{}={:?}", keys[key], run.values[key])
-                                : assignments.back());
-    if (run.values[key].find("null") != std::string::npos) run.overrides.back() += kVariedMark;
+                                : assignments.back() + kVariedMark);
   }
   run.name = folder_name(assignments);
   return run;

@@ -55,8 +55,26 @@ def test_what_the_player_would_not_obey_is_refused_unless_a_rival_needs_it(lab, 
     variants = {"own": {}, "rival": {"programs": [program("all", "tcp", "{index}", "{flows}")]}}
     output = lab.run({**settings, "variants": variants, "variant": "own"})
     slowlight("run", output.path / "experiment.yaml", "-o", lab.path / "again")
-    varied = "host.nics=1" if key == "internal_rate" else "programs[0].run[0]=rdma"
-    lab.run(settings, "--set", varied)  # as a sweep over rivals does
+    varied = "host.nics=1,2" if key == "internal_rate" else "programs[0].run[0]=rdma,tcp"
+    file = lab.inputs / "rivals.yaml"
+    file.write_text(yaml.safe_dump(settings))
+    slowlight("sweep", file, "-o", lab.path / "rivals", "--vary", varied)
+    assert f"host.{key}" in lab.run(settings, "--set", varied.split(",")[0], status=2).process.stderr
+
+
+def test_the_sockets_delays_are_refused_however_the_player_is_named(lab):
+    settings = listing(lab, "0,1,1,20000\n", host={"rdma": {}})
+    file = lab.inputs / "named.yaml"
+
+    def sweep(name, first_word, *options, status, **more):
+        settings["programs"][0]["run"][0] = first_word
+        file.write_text(yaml.safe_dump({**settings, **more}))
+        return slowlight("sweep", file, "-o", lab.path / name, "--vary", "host.tx_delay=1us,50us", *options,
+                         status=status).stderr
+
+    assert "is for sockets" in sweep("set", "tcp", "--set", "programs.0.run.0=rdma", status=2)
+    assert "is for sockets" in sweep("var", "{player}", status=2, vars={"player": "rdma"})
+    sweep("rivals", "{player}", "--vary", "vars.player=rdma,tcp", status=0, vars={"player": "rdma"})
 
 
 @pytest.mark.parametrize("payload, polls", [({}, 1), ({"payload": "fresh"}, 0)])
