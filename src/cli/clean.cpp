@@ -6,6 +6,7 @@
 #include <iostream>
 #include <set>
 
+#include "base/terminal.hpp"
 #include "cli/command.hpp"
 #include "cli/options.hpp"
 #include "cluster/cluster.hpp"
@@ -32,7 +33,7 @@ struct Leftover {
 std::map<RunId, Leftover> by_run(const Cluster::States& states) {
   std::map<RunId, Leftover> runs;
   for (const auto& [machine, state] : states) {
-    if (!state.problem.empty()) fmt::print(stderr, "slowlight: {}: {}\n", machine, state.problem);
+    if (!state.problem.empty()) print_remark("slowlight: {}: {}\n", machine, state.problem);
     for (const auto& [run, outputs, bytes] : state.left) {
       Leftover& leftover = runs[run];
       leftover.outputs.insert(outputs.begin(), outputs.end());
@@ -75,11 +76,11 @@ int clean(Options& options) {
   std::vector<RunId> chosen;
   for (const auto& [run, leftover] : found) {
     const bool is_alive = leftover.is_in_use || std::ranges::any_of(leftover.outputs, has_coordinator);
-    fmt::print("{}: {:.1f} MB, for {}{}\n", RunFolder(run).root(), leftover.bytes / 1e6,
+    print_text("{}: {:.1f} MB, for {}{}\n", RunFolder(run).root(), leftover.bytes / 1e6,
                leftover.outputs.empty() ? "an unknown output folder"
                                         : fmt::to_string(fmt::join(leftover.outputs, " or ")),
                is_alive ? "; in use, and kept" : "");
-    for (const std::string& place : leftover.places) fmt::print("  in {}\n", place);
+    for (const std::string& place : leftover.places) print_text("  in {}\n", place);
     if (!is_alive && (options.yes || (asks && is_confirmed()))) chosen.push_back(run);
   }
   std::erase_if(chosen,

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/error.hpp"
+#include "base/terminal.hpp"
 #include "cli/command.hpp"
 #include "cluster/protocol/executor.hpp"
 
@@ -70,7 +71,7 @@ int main(int argc, char** argv) {
   try {
     return slowlight::once_printed(slowlight::dispatch(argc, argv));
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "slowlight: %s\n", slowlight::describe(std::current_exception()).c_str());
+    slowlight::print_remark("slowlight: {}\n", slowlight::describe(std::current_exception()));
     const bool is_unfit =
         dynamic_cast<const slowlight::InputError*>(&error) || slowlight::is_lack_of_threads(error);
     return is_unfit ? slowlight::kExitBadInput : slowlight::kExitFailed;

@@ -1,5 +1,6 @@
 // `slowlight pack`.
 #include "sweep/pack.hpp"
+#include "base/terminal.hpp"
 
 #include <fmt/core.h>
 
@@ -19,7 +20,7 @@ Action define(CLI::App& parser) {
   parser.add_option("-o,--output", arguments->output, "The new folder to write (artifact)")->type_name("DIR");
   return [arguments] {
     pack_sweep(arguments->sweep, arguments->output);
-    fmt::print("Packed. To run it again and compare its digests:\n  slowlight sweep {}\n",
+    print_text("Packed. To run it again and compare its digests:\n  slowlight sweep {}\n",
                shell_word(arguments->output));
     return kExitComplete;
   };

@@ -1,4 +1,5 @@
 #include "report/report.hpp"
+#include "base/terminal.hpp"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -109,7 +110,7 @@ Action define(CLI::App& parser) {
     std::vector<ReportedRun> runs = read_runs(listed_runs(folders), flow, damaged);
     std::vector<MissingRun> missing = missing_runs(folders);
     for (const MissingRun& run : damaged) {
-      fmt::print(stderr, "{} is damaged: {}\n", run.folder.string(), run.reason);
+      print_remark("{} is damaged: {}\n", run.folder.string(), run.reason);
       missing.push_back(run);
     }
     const std::set<std::string> varied = take_rows(runs);
@@ -127,12 +128,12 @@ Action define(CLI::App& parser) {
     }
     const nlohmann::json data = report_data(std::move(runs), missing, varied);
     write_page(output, render_report(data));
-    fmt::print("The report is in {}\n", output);
+    print_text("The report is in {}\n", output);
     if (figures) {
       const auto [count, kept] = write_figures(data, *figures);
-      fmt::print("Its {} figures are in {}\n", count, figures->string());
+      print_text("Its {} figures are in {}\n", count, figures->string());
       for (const Path& file : kept)
-        fmt::print(stderr, "{} is of an earlier report. It stays, since it was changed.\n", file.string());
+        print_remark("{} is of an earlier report. It stays, since it was changed.\n", file.string());
     }
     return has_damage ? kExitFailed : kExitComplete;
   };

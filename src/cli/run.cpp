@@ -1,6 +1,7 @@
 // `slowlight run`, `slowlight resume` and `slowlight standby`.
 #include <set>
 
+#include "base/terminal.hpp"
 #include "cli/command.hpp"
 #include "cli/options.hpp"
 #include "cluster/cluster.hpp"
@@ -27,8 +28,8 @@ void print_last_errors(const Path& crash, std::string_view reason) {
     const Bytes all = read_file(file);
     ByteView tail = ByteView(all).substr(all.size() - std::min(all.size(), kShownBytesMax));
     if (tail.size() < all.size()) tail.remove_prefix(tail.substr(0, tail.size() - 1).find('\n') + 1);
-    fmt::print(stderr, "{} ends with:\n", file.lexically_relative(crash).string());
-    for (const std::string_view line : split(tail, "\r\n")) fmt::print(stderr, "  {}\n", line);
+    print_remark("{} ends with:\n", file.lexically_relative(crash).string());
+    for (const std::string_view line : split(tail, "\r\n")) print_remark("  {}\n", line);
   }
 }
 
@@ -36,15 +37,15 @@ int report_outcome(const Outcome& outcome, const Path& output) {
   using Status = Outcome::Status;
   if (outcome.status == Status::kRefused) throw InputError("{}", outcome.reason);
   if (outcome.status == Status::kComplete) {
-    fmt::print("Complete: {}. The results are in {}\n", outcome.reason, output.string());
+    print_text("Complete: {}. The results are in {}\n", outcome.reason, output.string());
     return kExitComplete;
   }
-  std::fprintf(stderr, "slowlight: %s\n", outcome.describe().c_str());
+  print_remark("slowlight: {}\n", outcome.describe());
   if (outcome.status != Status::kFailed) {
-    std::fprintf(stderr, "What was committed is kept. To go on: slowlight resume %s\n", output.c_str());
+    print_remark("What was committed is kept. To go on: slowlight resume {}\n", output.string());
   } else if (exists(output / "crash/report.txt")) {
     print_last_errors(output / "crash", outcome.reason);
-    std::fprintf(stderr, "That host's output and the details are in %s\n", (output / "crash").c_str());
+    print_remark("That host's output and the details are in {}\n", (output / "crash").string());
   }
   return kExitFailed;
 }
@@ -110,8 +111,8 @@ Action define_run(CLI::App& parser) {
       return ExperimentSource(options->experiment.file).load(options->experiment.overrides);
     }();
     if (loaded.stored)
-      fmt::print(stderr, "Using the programs and files that are stored in {}\n",
-                 loaded.stored->blob_folder.parent_path().string());
+      print_remark("Using the programs and files that are stored in {}\n",
+                   loaded.stored->blob_folder.parent_path().string());
     job.load = [&loaded] { return std::move(loaded); };
     const std::string stem = options->experiment.file.stem();
     for (int attempt = 1; job.output.empty(); ++attempt) {

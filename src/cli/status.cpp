@@ -1,5 +1,6 @@
 // `slowlight status`.
 #include "cluster/monitor/status.hpp"
+#include "base/terminal.hpp"
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -41,7 +42,7 @@ void print_json(const RunStatus& status, const nlohmann::json& summary) {
 }
 
 void print_table(const RunStatus& status) {
-  fmt::print("{}{}{}\n", status.state, status.reason.empty() ? "" : ": ", status.reason);
+  print_text("{}{}{}\n", status.state, status.reason.empty() ? "" : ": ", status.reason);
   fmt::print("{}; {} recoveries; {} spares\n",
              status.may_lack_commits ? "how far it is committed is not known while workers may bring more"
                                      : fmt::format("committed up to {} ns", status.committed_ns),
@@ -98,9 +99,9 @@ void print_sweep(const Json& status) {
   const auto with = [](const std::string& text, const std::string& more) {
     return more.empty() ? text : text + ": " + more;
   };
-  fmt::print("{}\n{:<9} {:>14}  run\n", with(status["state"], status["progress"]), "state", "committed_ns");
+  print_text("{}\n{:<9} {:>14}  run\n", with(status["state"], status["progress"]), "state", "committed_ns");
   for (const Json& run : status["runs"]) {
-    fmt::print("{:<9} {:>14}  {}\n", run["state"].get<std::string>(), run["committed_ns"].get<int64_t>(),
+    print_text("{:<9} {:>14}  {}\n", run["state"].get<std::string>(), run["committed_ns"].get<int64_t>(),
                with(run["run"], run["reason"]));
   }
 }
@@ -117,7 +118,7 @@ Action define(CLI::App& parser) {
       print_json(ask_status(*output), summary_at_hand(*output));
     } else {
       print_table(ask_status(*output));
-      fmt::print("{}", format_partial_table(summary_at_hand(*output)));
+      print_text("{}", format_partial_table(summary_at_hand(*output)));
     }
     return kExitComplete;
   };

@@ -1,5 +1,6 @@
 // `slowlight sweep`.
 #include "sweep/sweep.hpp"
+#include "base/terminal.hpp"
 
 #include <fmt/core.h>
 
@@ -21,7 +22,7 @@ struct Options {
 };
 
 void say_end(bool complete, const Path& output) {
-  fmt::print("{} The table is {}\n",
+  print_text("{} The table is {}\n",
              complete ? "Complete." : "Some runs are not complete; the same command tries them again.",
              (output / "sweep.csv").string());
 }

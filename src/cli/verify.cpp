@@ -1,4 +1,5 @@
 #include "earlier/verify.hpp"
+#include "base/terminal.hpp"
 
 #include <fmt/core.h>
 
@@ -20,7 +21,7 @@ std::vector<verify::Finding> findings_of(const Path& folder) {
 int print_findings(const Path& folder) {
   int status = kExitComplete;
   for (const verify::Finding& finding : findings_of(folder)) {
-    fmt::print("{:<41}{}: {}\n", finding.promise, name_of(finding.verdict), finding.detail);
+    print_text("{:<41}{}: {}\n", finding.promise, name_of(finding.verdict), finding.detail);
     if (finding.fails()) status = kExitFailed;
   }
   return status;
@@ -43,13 +44,13 @@ int check_sweep(const Path& folder) {
       faults = fmt::format("{}: {}\n", run, error.what());
     }
     sound += faults.empty();
-    fmt::print("{}", faults);
+    print_text("{}", faults);
   }
   fmt::print("{} of {} runs are complete and break no promise\n", sound, runs.size());
   if (sound < runs.size() || sound == 0) return kExitFailed;
   const std::vector<std::string> wrong = wrong_tables(folder);
   for (const std::string& table : wrong)
-    fmt::print("{} is not what the runs give. Run the sweep again to write it afresh.\n", table);
+    print_text("{} is not what the runs give. Run the sweep again to write it afresh.\n", table);
   return wrong.empty() ? kExitComplete : kExitFailed;
 }
 

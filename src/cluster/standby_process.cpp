@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/system.hpp"
+#include "base/terminal.hpp"
 #include "cluster/cluster.hpp"
 #include "cluster/monitor/disk_watch.hpp"
 #include "cluster/monitor/machine_facts.hpp"
@@ -215,9 +216,7 @@ class StandbyProcess final : private Follower::Network {
   void canvass(const std::string& worker, const message::Canvass& canvass) override {
     canvasser_.ask(locate(worker, coordinator_host_), canvass);
   }
-  void notify(const std::string& text) override {
-    std::fprintf(stderr, "slowlight standby: %s\n", text.c_str());
-  }
+  void notify(const std::string& text) override { print_remark("slowlight standby: {}\n", text); }
 
   const StandbyOptions& options_;
   const transport::Token& token_;
@@ -272,7 +271,7 @@ Outcome run_standby(const StandbyOptions& options) {
   auto process = std::make_unique<StandbyProcess>(options, token);
   const Follower::Verdict verdict = process->follow();
   if (const auto end = process->final_end(); end && verdict.end && verdict.end->ends_for_good()) {
-    std::fprintf(stderr, "slowlight standby: %s holds the %s run already\n", options.output.c_str(),
+    print_remark("slowlight standby: {} holds the {} run already\n", options.output.string(),
                  end->status == Outcome::Status::kComplete ? "complete" : "failed");
     return *end;
   }
@@ -315,7 +314,7 @@ Outcome run_standby(const StandbyOptions& options) {
   // What has ended the run may also keep its results from being written, as a full disk does.
   const bool was_cut_short = verdict.end && verdict.end->status != Outcome::Status::kComplete;
   if (!was_cut_short || outcome.status != Outcome::Status::kRefused) return outcome;
-  std::fprintf(stderr, "slowlight standby: no results were written here: %s\n", outcome.reason.c_str());
+  print_remark("slowlight standby: no results were written here: {}\n", outcome.reason);
   return *verdict.end;
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/codec.hpp"
 #include "base/error.hpp"
+#include "base/terminal.hpp"
 #include "experiment/limits.hpp"
 #include "experiment/text.hpp"
 #include "kernel/workshop.hpp"
@@ -81,7 +82,7 @@ void run_build_step(const ToolWords& words, const Path& source, const CodeKind& 
   const ToolResult result = run_tool(words);
   if (!result.succeeded)
     throw InputError("cannot build the {} {}:\n{}", kind.noun, source.string(), result.output);
-  fmt::print(stderr, "{}", result.output);
+  print_remark("{}", result.output);
 }
 
 void require_transport_tools() {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/terminal.hpp"
 #include "cluster/store/ledger.hpp"
 #include "files/secrets.hpp"
 #include "replay/code_debugger.hpp"
@@ -118,7 +119,7 @@ void substitute_program(const StoredRun& run, FileStore& store, const Options& o
   if (namesake != candidates.end() && namesake - candidates.begin() >= std::ssize(programs))
     originals = likest_namesakes(options.program, candidates, store);
   for (const Path& original : originals) store.substitute(original, read_file(options.program));
-  fmt::print(stderr, "Running {} in place of {}.\n", options.program.string(), originals[0].string());
+  print_remark("Running {} in place of {}.\n", options.program.string(), originals[0].string());
 }
 
 bool print_findings(const LoneHost& host, const std::optional<HostTotals>& expected) {
@@ -126,8 +127,8 @@ bool print_findings(const LoneHost& host, const std::optional<HostTotals>& expec
   const std::optional<supervisor::HostFailure> failure = host.failure();
   const bool same_digest = !expected || failure || expected->digest == host.totals().digest;
   if (sends.difference()) {
-    fmt::print(stderr, "{}\nLater arrivals are still the recorded ones, and answer what was sent then.\n",
-               *sends.difference());
+    print_remark("{}\nLater arrivals are still the recorded ones, and answer what was sent then.\n",
+                 *sends.difference());
   } else {
     fmt::print(stderr, "Replayed to {} s: {} packets arrived, and all {} sends are as recorded.\n",
                format_instant(host.now()), host.totals().delivered, sends.matched());
@@ -135,7 +136,7 @@ bool print_findings(const LoneHost& host, const std::optional<HostTotals>& expec
   if (!same_digest)
     fmt::print(stderr, "The host's digest is not the run's: what it wrote or dropped differs.\n");
   if (failure)
-    fmt::print(stderr, "At {} s, {}\n{}", format_instant(failure->time), failure->reason, failure->backtrace);
+    print_remark("At {} s, {}\n{}", format_instant(failure->time), failure->reason, failure->backtrace);
   return !sends.difference() && same_digest && !failure;
 }
 

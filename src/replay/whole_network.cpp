@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/terminal.hpp"
 #include "engine/engine.hpp"
 #include "replay/call_log.hpp"
 #include "replay/host_inputs.hpp"
@@ -45,8 +46,7 @@ bool replay_network(const StoredRun& run, const Experiment& experiment, FileStor
     for (VirtualTime next; (next = engine.next()) < replayed.end && !hosts->failure();)
       engine.advance(std::min(next + kWindow, replayed.end), next);
     if (const auto failure = hosts->failure()) {
-      fmt::print(stderr, "At {} s, {}\n{}", format_instant(failure->time), failure->reason,
-                 failure->backtrace);
+      print_remark("At {} s, {}\n{}", format_instant(failure->time), failure->reason, failure->backtrace);
       return false;
     }
     if (replayed.end < recorded.end) break;

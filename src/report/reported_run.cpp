@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/guest_paths.hpp"
 #include "base/percent_escape.hpp"
+#include "base/terminal.hpp"
 #include "experiment/document.hpp"
 #include "experiment/ideal_time.hpp"
 #include "experiment/rdma_defaults.hpp"
@@ -222,7 +223,7 @@ bool set_damaged_apart(std::vector<ReportedRun>& runs, std::vector<MissingRun>& 
       damaged.push_back({run.folder, "BROKEN", *damage, run.sweep, run.row, run.summary.at("warnings")});
       if (run.figures.at("has_network") == false)
         damaged.back().warnings.emplace_back("committed/ cannot be read.");
-      std::fprintf(stderr, "%s is damaged: %s\n", run.folder.c_str(), damage->c_str());
+      print_remark("{} is damaged: {}\n", run.folder.string(), *damage);
     }
   }
   if (damaged.size() < runs.size()) {

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/terminal.hpp"
 #include "cluster/run/folder_mark.hpp"
 #include "cluster/store/ledger.hpp"
 #include "cluster/store/local_disk.hpp"
@@ -131,7 +132,7 @@ bool EarlierRuns::takes_path_of(const Path& folder, const LoadedExperiment& load
       refuse(folder, fmt::format("had {} on its PATH from the launching shell, where this one gives {}",
                                  had.empty() ? "nothing" : had, has.empty() ? "nothing" : has));
     }
-    std::fprintf(stderr, "The sweep began with %s on its programs' PATH, and goes on so\n", had.c_str());
+    print_remark("The sweep began with {} on its programs' PATH, and goes on so\n", had);
     files_.settle(question, then->second);
     return true;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/terminal.hpp"
 #include "cluster/store/ledger.hpp"
 #include "earlier/verify.hpp"
 #include "report/audit.hpp"
@@ -14,8 +15,7 @@ std::optional<std::string> damage_to(const ReportedRun& run, bool was_resumed) {
     if (finding.at("verdict") != "BROKEN") continue;
     const auto damage = finding.at("detail").get<std::string>();
     if (!was_resumed && recorded_experiment(run.folder)) return damage;
-    std::fprintf(stderr, "%s keeps its figures, but cannot be mended: %s\n", run.folder.c_str(),
-                 damage.c_str());
+    print_remark("{} keeps its figures, but cannot be mended: {}\n", run.folder.string(), damage);
   }
   return std::nullopt;
 }

@@ -1,6 +1,7 @@
 #include "sweep/stored_sweep.hpp"
 
 #include "base/error.hpp"
+#include "base/terminal.hpp"
 #include "experiment/overrides.hpp"
 
 namespace slowlight {
@@ -39,14 +40,14 @@ bool StoredSweep::compare_with(const Path& output) const {
     if (then.status != "complete" || now.status != "complete") continue;
     ++(then.digest == now.digest ? same : different);
     if (then.digest != now.digest)
-      fmt::print("{} differs: its digest was {}, and is now {}\n", now.name, then.digest, now.digest);
+      print_text("{} differs: its digest was {}, and is now {}\n", now.name, then.digest, now.digest);
     // A digest leaves out what a model derives, such as the ideal times.
     for (const auto& [name, value] : old_figures[then.name]) {
       const auto today = new_figures[now.name].find(name);
       if (then.digest != now.digest || value.empty() || today == new_figures[now.name].end() ||
           today->second == value)
         continue;
-      fmt::print("{} differs: its {} was {}, and is now {}\n", now.name, name, value,
+      print_text("{} differs: its {} was {}, and is now {}\n", now.name, name, value,
                  today->second.empty() ? "unknown" : today->second);
       ++different;
       break;

@@ -9,6 +9,7 @@
 #include <future>
 
 #include "base/side_by_side.hpp"
+#include "base/terminal.hpp"
 #include "cluster/cluster.hpp"
 #include "cluster/dispatcher.hpp"
 #include "cluster/monitor/launch_watch.hpp"
@@ -125,7 +126,7 @@ class Sweep {
             continue;
           }
           miss({folder, "BROKEN", error.what()});
-          std::fprintf(stderr, "%s is damaged: %s\n", folder.c_str(), error.what());
+          print_remark("{} is damaged: {}\n", folder.string(), error.what());
           mark_damaged(index, error.what());
         }
       } else if (!begun_.contains(index)) {
@@ -160,9 +161,9 @@ class Sweep {
     if (set_damaged_apart(runs, missing)) ++failures_;
     folder_->write(kSweepReport, render_report(report_data(std::move(runs), missing,
                                                            {sweep_.keys.begin(), sweep_.keys.end()})));
-    fmt::print("The report is {}\n", (output_ / kSweepReport).string());
+    print_text("The report is {}\n", (output_ / kSweepReport).string());
   } catch (const InputError& error) {
-    fmt::print("There is no report: {}\n", error.what());
+    print_text("There is no report: {}\n", error.what());
   }
 
  private:
@@ -353,7 +354,7 @@ class Sweep {
     if (note(index, run, summary).is_complete) read_for_report(index);
     const std::string end = complete ? fmt::format("complete in {:.1f} s", summary.value("wall_s", 0.0))
                                      : "aborted: " + outcome.reason;
-    std::fprintf(stderr, "[%zu/%zu] %s: %s\n", ++done_, sweep_.count, run.name.c_str(), end.c_str());
+    print_remark("[{}/{}] {}: {}\n", ++done_, sweep_.count, run.name, end);
   }
 
   const Combinations& sweep_;

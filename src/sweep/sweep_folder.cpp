@@ -1,5 +1,6 @@
 #include "sweep/sweep_folder.hpp"
 
+#include "base/terminal.hpp"
 #include "cluster/store/stored.hpp"
 #include "sweep/listing.hpp"
 #include "sweep/table.hpp"
@@ -39,8 +40,8 @@ void SweepFolder::keep_tables() {
   for (const char* name : {kSweepReport, kMeansTable, kSweepTable}) {
     if (exists(disk_.path() / name)) write(numbered(name, number), read_file(disk_.path() / name));
   }
-  std::fprintf(stderr, "The table of the earlier sweep in this folder is kept as %s\n",
-               (disk_.path() / numbered(kSweepTable, number)).c_str());
+  print_remark("The table of the earlier sweep in this folder is kept as {}\n",
+               (disk_.path() / numbered(kSweepTable, number)).string());
 }
 
 void SweepFolder::remove_means_and_report() {

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/seconds.hpp"
+#include "base/terminal.hpp"
 
 namespace slowlight {
 namespace {
@@ -31,7 +32,8 @@ void DiskWatch::wait_or_exit(WallDuration elapsed, const RunPolicy& policy,
   if (before == 0s && hung_ > 0s) notify(complaint() + ", and the run waits for it");
   if (hung_ <= (is_unwanted_ ? 0s : policy.join_timeout)) return;
   std::fprintf(stderr, "%sslowlight: aborted: %s\nWhat was committed is kept. To go on: %s\n",
-               isatty(STDERR_FILENO) == 1 ? "\r\033[K" : "", complaint().c_str(), how_to_go_on.c_str());
+               isatty(STDERR_FILENO) == 1 ? "\r\033[K" : "", printable(complaint()).c_str(),
+               printable(how_to_go_on).c_str());
   _exit(1);
 }
 

@@ -11,6 +11,7 @@
 #include <mutex>
 
 #include "base/file.hpp"
+#include "base/terminal.hpp"
 #include "cluster/net/event_loop.hpp"
 
 namespace slowlight {
@@ -81,7 +82,7 @@ LaunchWatch::LaunchWatch(WallDuration patience, Notify notify) {
 }
 
 void LaunchWatch::print(const std::string& text) {
-  if (!text.empty()) std::fprintf(stderr, "slowlight: %s\n", text.c_str());
+  if (!text.empty()) print_remark("slowlight: {}\n", text);
 }
 
 }  // namespace slowlight

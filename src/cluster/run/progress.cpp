@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/seconds.hpp"
+#include "base/terminal.hpp"
 #include "cluster/net/event_loop.hpp"
 
 namespace slowlight {
@@ -99,16 +100,16 @@ void ProgressLine::show(const std::string& text) {
   if (on_terminal_) {
     winsize size{};
     const int columns = ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0 && size.ws_col > 0 ? size.ws_col : 80;
-    std::fprintf(stderr, "\r%.*s\033[K", columns - 1, text.c_str());
+    std::fprintf(stderr, "\r%.*s\033[K", columns - 1, printable(text).c_str());
     drawn_ = true;
   } else if (std::exchange(last_text_, text) != text) {
-    std::fprintf(stderr, "%s\n", text.c_str());
+    print_remark("{}\n", text);
   }
 }
 
 void ProgressLine::say(const std::string& text) {
   clear();
-  std::fprintf(stderr, "slowlight: %s\n", text.c_str());
+  print_remark("slowlight: {}\n", text);
 }
 
 void ProgressLine::clear() {

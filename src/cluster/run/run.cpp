@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/terminal.hpp"
 #include "cluster/inputs/reserve.hpp"
 #include "cluster/monitor/launch_watch.hpp"
 #include "cluster/monitor/machine_facts.hpp"
@@ -299,7 +300,7 @@ void Run::conclude(Outcome outcome, bool was_complete) {
         if (const auto& steps = results_.steps_of_end(); steps && steps->total_s() >= kLongEndSeconds)
           log_.record(fmt::format("the end took {:.1f} s: {}", steps->total_s(), steps->text()));
         surroundings_.progress.clear();
-        if (!job_.quiet || !complete) std::fputs(table->c_str(), complete ? stdout : stderr);
+        if (!job_.quiet || !complete) std::fputs(printable(*table).c_str(), complete ? stdout : stderr);
         leave(outcome);
       });
 }

@@ -7,6 +7,7 @@
 #include <asio/signal_set.hpp>
 
 #include "base/system.hpp"
+#include "base/terminal.hpp"
 #include "cluster/monitor/core_gauge.hpp"
 #include "cluster/monitor/core_warmer.hpp"
 #include "cluster/monitor/disk_watch.hpp"
@@ -77,7 +78,7 @@ class WorkerProcess final : private Membership {
   void seek_heirs() override { allegiance_.seek_heirs(seeker_); }
 
   void log(const std::string& text) override {
-    if (!options_.launched) std::fprintf(stderr, "slowlight worker: %s\n", text.c_str());
+    if (!options_.launched) print_remark("slowlight worker: {}\n", text);
   }
 
   // Whatever is on the disk is safe at any instant, and the guests die with this process.
