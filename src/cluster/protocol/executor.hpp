@@ -72,10 +72,12 @@ class CountingExecutor final : public Executor {
 inline constexpr const char* kCoordinatorOutOfMemory =
     "the coordinator is out of memory. Raise its limit, or run it on a larger machine.";
 
-// Libraries tell of a thread that they cannot start by a bare EAGAIN.
+// The standard library tells of a thread that it cannot start by a bare EAGAIN, and Asio names it "thread".
 inline bool is_lack_of_threads(const std::exception& error) {
   const auto* system = dynamic_cast<const std::system_error*>(&error);
-  return system != nullptr && system->code().value() == EAGAIN;
+  if (system == nullptr || system->code().value() != EAGAIN) return false;
+  const std::string_view text = error.what();
+  return text == system->code().message() || text.starts_with("thread");
 }
 
 inline constexpr const char* kOutOfThreads =
