@@ -21,8 +21,8 @@ void print(const Json& json) { fmt::print("{}\n", json.dump(2, ' ', false, Json:
 
 void print_json(const RunStatus& status, const nlohmann::json& summary) {
   Json partitions = Json::array();
-  for (const auto& [machine, answer, times] : status.partitions) {
-    partitions.push_back({{"id", partitions.size()},
+  for (const auto& [id, machine, answer, times] : status.partitions) {
+    partitions.push_back({{"id", id},
                           {"pid", machine.pid},
                           {"address", machine.address},
                           {"responsive", answer.has_value()},
@@ -51,8 +51,8 @@ void print_table(const RunStatus& status) {
   constexpr std::string_view kRow = "{:>9}  {:<22} {:>8}  {:<7} {:>14} {:>14}\n";
   fmt::print(kRow, "partition", "address", "pid", "answers", "clock_ns", "next_ns");
   const auto show = [](int64_t ns) { return ns == to_ns(kNever) ? "idle" : std::to_string(ns); };
-  for (size_t id = 0; const auto& [machine, answer, times] : status.partitions) {
-    fmt::print(kRow, id++, machine.address, machine.pid, answer ? "yes" : "NO",
+  for (const auto& [id, machine, answer, times] : status.partitions) {
+    fmt::print(kRow, id, machine.address, machine.pid, answer ? "yes" : "NO",
                times ? show(times->clock_ns) : "?", times ? show(times->next_ns) : "?");
   }
 }

@@ -208,7 +208,7 @@ std::optional<Roster> survey(ReadableDisk& folder, std::vector<RunStatus::Partit
     auto roster = load_record<Roster>(folder, kRosterFile);
     partitions.clear();
     if (!roster) return roster;
-    for (const MachineInfo& machine : roster->partitions) partitions.push_back({machine});
+    for (const MachineInfo& machine : roster->partitions) partitions.push_back({partitions.size(), machine});
     if (const Survey survey(*roster, partitions); !survey.is_mixed()) {
       if (roster->state == "running" && roster->hindrance.empty() && !survey.goes_on())
         roster->hindrance = hindrance(*roster, partitions);
@@ -302,6 +302,9 @@ RunStatus ask_status(const Path& output) {
     status.reason = fmt::format("the coordinator is gone; `slowlight resume {}` goes on", output.string());
   if (!status.reason.empty()) status.state = "frozen";
   if (roster) {
+    std::erase_if(status.partitions, [&](const RunStatus::Partition& each) {
+      return std::ranges::binary_search(roster->vacant, each.id);
+    });
     status.spares = roster->spares;
     status.lookahead_ns = roster->lookahead ? std::optional(to_ns(*roster->lookahead)) : std::nullopt;
   }

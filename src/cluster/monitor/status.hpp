@@ -48,6 +48,7 @@ inline constexpr const char* kRosterFile = ".roster";
 
 struct RunStatus {
   struct Partition {
+    size_t id = 0;
     MachineInfo machine;
     std::optional<WorkerStatus> answer;
     std::optional<ClockReading> times;

@@ -207,8 +207,10 @@ def test_a_replay_moves_work_off_a_robbed_machine_too(lab):
 def test_the_team_still_changes_beside_a_vacant_partition(lab):
     output, pids = start_with_a_bench(lab, 4)
     members = while_alive(output, lambda: team(output))
-    kill(pids[min({0, 1, 2, 3} - members)])
-    pids = await_progress(output, 1, recoveries=1)
+    lost = pids[min({0, 1, 2, 3} - members)]
+    kill(lost)
+    while_alive(output, lambda: lost not in await_progress(output, 1, recoveries=1))
+    pids = while_alive(output, lambda: {each["id"]: each["pid"] for each in status(output)["partitions"]})
     first = min(while_alive(output, lambda: team(output)))
     with robbed(pids[first]):
         while_alive(output, lambda: first not in (team(output) or {first}))
