@@ -1,5 +1,8 @@
 // The part of DerivedResults that looks after the hosts' files, in hosts/ and in crash/.
+#include <fcntl.h>
 #include <unistd.h>
+
+#include <cstdio>
 
 #include "cluster/run/copy_tree.hpp"
 #include "cluster/run/derived_results.hpp"
@@ -7,6 +10,20 @@
 #include "results/segment.hpp"
 
 namespace slowlight {
+namespace {
+
+constexpr const char* kCrashDraft = "crash.tmp";
+
+void move_entries(const Path& from, const Path& to) {
+  RoomWait::make_folders(to);
+  for (const Path& entry : std::vector<Path>(fs::directory_iterator(from), {})) {
+    const Path moved = to / entry.filename();
+    RoomWait::change(moved, [&](std::error_code& error) { fs::rename(entry, moved, error); });
+  }
+  fs::remove(from);
+}
+
+}  // namespace
 
 // Of the history that they were last written from, and of the next.
 WrittenNames DerivedResults::written_names(const History& next, const std::function<void()>& before_each) {
@@ -28,17 +45,42 @@ void DerivedResults::clear_host_folders(const History& next, const WrittenNames&
         fmt::format("hosts/ held files that no committed epoch wrote. They are now in {}", aside.string()));
 }
 
-// A report that `is_replaced` stays until the new one takes its place, so that a kill leaves one of them.
-void DerivedResults::remove_old_crash(const History& history, bool is_replaced) {
-  const Path crash = path_ / "crash";
-  if (!std::exchange(holds_old_crash_, false) || !fs::is_directory(crash)) return;
+void DerivedResults::clear_hosts_of_crash(const Path& crash, const History& history) {
   if (const Path aside = remove_hosts_of_crash(crash, ledger(), history); !aside.empty())
     notify_(fmt::format("crash/ held files that the run did not write. They are now in {}", aside.string()));
+}
+
+void DerivedResults::clear_crash(const Path& crash, const History& history) {
+  if (!fs::is_directory(crash)) return;
+  clear_hosts_of_crash(crash, history);
   for (const char* name : {"report.txt", "segment", "pins"}) {
     remove_drafts_of(crash / name);
-    if (!is_replaced) fs::remove(crash / name);
+    fs::remove(crash / name);
   }
   rmdir(crash.c_str());
+}
+
+void DerivedResults::remove_old_crash(const History& history) {
+  if (std::exchange(holds_old_crash_, false)) clear_crash(path_ / "crash", history);
+}
+
+// It holds a part of the new report, or all of the old one, and then perhaps files of the user's.
+void DerivedResults::remove_crash_draft(const History& history) {
+  clear_crash(path_ / kCrashDraft, history);
+  if (fs::is_directory(path_ / kCrashDraft)) move_entries(path_ / kCrashDraft, path_ / "crash");
+}
+
+// So that a kill leaves one of the two whole. Without exchanges, as on NFS, that holds for each file alone.
+void DerivedResults::put_crash_draft_in_place() {
+  const Path crash = path_ / "crash", draft = path_ / kCrashDraft;
+  if (fs::is_symlink(crash) ||
+      renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, crash.c_str(), RENAME_EXCHANGE) != 0) {
+    clear_hosts_of_crash(crash, history_);
+    std::error_code no_modes;
+    fs::permissions(crash, fs::status(draft).permissions(), no_modes);
+    move_entries(draft, crash);
+  }
+  remove_crash_draft(history_);
 }
 
 void DerivedResults::record_crash(const supervisor::HostFailure& failure, const Segment& epoch,
@@ -46,10 +88,16 @@ void DerivedResults::record_crash(const supervisor::HostFailure& failure, const 
   needs_all_epochs_ = true;
   if (!has_begun_) derive(tidy_ledger(), 0);
   make_whole();
-  remove_old_crash(history_, /*is_replaced=*/true);
-  const Path crash = path_ / "crash";
+  const bool replaces = std::exchange(holds_old_crash_, false) && fs::is_directory(path_ / "crash");
+  const Path crash = path_ / (replaces ? kCrashDraft : "crash");
   const std::string host = fmt::format("h{}", failure.host);
   RoomWait::make_folders(crash);
+  if (std::error_code no_modes; replaces)
+    fs::permissions(crash, fs::status(path_ / "crash").permissions(), no_modes);
+  const Bytes segment = pack_segment(epoch);  // this and the pins are for `replay`
+  if (is_private_segment(segment)) fs::permissions(crash, fs::perms::owner_all);
+  replace_file_durably(crash / "segment", segment);
+  replace_file_durably(crash / "pins", encode(pins));
   // After the SIGTERM that ends a run, the others have run to their ends on any placement.
   const bool is_at_end = epoch.measurements.contains(Segment::kFailedAtEnd);
   std::span<const FileOp> ops = epoch.file_ops;
@@ -63,10 +111,6 @@ void DerivedResults::record_crash(const supervisor::HostFailure& failure, const 
     if (fs::exists(path_ / "hosts" / name)) copy_tree(path_ / "hosts" / name, crash / name);
   }
   apply_file_ops(crash, ops);
-  const Bytes segment = pack_segment(epoch);  // this and the pins are for `replay`
-  if (is_private_segment(segment)) fs::permissions(crash, fs::perms::owner_all);
-  replace_file_durably(crash / "segment", segment);
-  replace_file_durably(crash / "pins", encode(pins));
 
   const Topology topology(run_.inputs().experiment.topology);
   const bool is_host = failure.host < topology.hosts();
@@ -85,6 +129,7 @@ void DerivedResults::record_crash(const supervisor::HostFailure& failure, const 
   if (!failure.backtrace.empty()) report += "\nbacktrace:\n" + failure.backtrace;
   replace_file_durably(crash / "report.txt", report);
   sync_tree(crash);
+  if (replaces) put_crash_draft_in_place();
 }
 
 }  // namespace slowlight

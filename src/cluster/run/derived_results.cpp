@@ -68,6 +68,7 @@ void DerivedResults::derive(const History& history, uint32_t recoveries) {
   may_hold_leftovers_ = run_.may_hold_leftovers();
   fs::remove(path_ / kStartingFile);
   remove_drafts_of(path_ / kIdentityFile);
+  remove_crash_draft(history);
   holds_old_crash_ = fs::exists(path_ / "crash");
   if (!crash_report_stands(path_ / "crash", history)) remove_old_crash(history);
   folder_.mark().note_results_of([&] {

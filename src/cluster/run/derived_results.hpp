@@ -50,7 +50,11 @@ class DerivedResults final : public ResultSink {
   LocalDisk& ledger() { return folder_.ledger(); }
   Identity identity() const;
   void publish_summary(RunState state);
-  void remove_old_crash(const History& history, bool is_replaced = false);
+  void remove_old_crash(const History& history);
+  void clear_hosts_of_crash(const Path& crash, const History& history);
+  void clear_crash(const Path& crash, const History& history);
+  void remove_crash_draft(const History& history);
+  void put_crash_draft_in_place();
   bool is_out_of_time() const;
   WrittenNames written_names(const History& next, const std::function<void()>& before_each);
   void clear_host_folders(const History& next, const WrittenNames& written);

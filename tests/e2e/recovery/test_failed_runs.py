@@ -2,6 +2,8 @@
 import itertools
 import subprocess
 
+import pytest
+
 from harness import PATIENCE_S, SLOWLIGHT, experiment, program, slowlight
 from machines import status, while_alive
 from rebuilding import ONE
@@ -20,14 +22,17 @@ def test_a_resume_that_is_stopped_leaves_the_reason(lab):
     slowlight("verify", output.path)
 
 
-def test_a_kill_while_the_report_is_replaced_leaves_one_and_no_draft(lab):
+@pytest.mark.parametrize("call", ["rename", "rmdir"])
+def test_a_kill_while_the_report_is_replaced_leaves_one_and_no_draft(lab, call):
     output = lab.run(FAILING, status=1)
     report = (output.path / "crash/report.txt").read_text()
+    (output.path / "crash/mine").touch()
     for nth in itertools.count(1):
         done = subprocess.run(["strace", "-f", "-b", "execve", "-o", "/dev/null", "-e",
-                               f"inject=rename:signal=KILL:when={nth}", SLOWLIGHT, "resume", output.path,
+                               f"inject={call}:signal=KILL:when={nth}", SLOWLIGHT, "resume", output.path,
                                *map(str, ONE), "--state", lab.path / "state"], timeout=PATIENCE_S)
         assert (output.path / "crash/report.txt").read_text() == report
+        assert (output.path / "crash/h0/notes").read_text() == "1\n"
         if done.returncode == 1:
             break
-    assert nth > 3 and not list(output.path.rglob("*.tmp"))
+    assert nth > 3 and not list(output.path.rglob("*.tmp")) and (output.path / "crash/mine").exists()
