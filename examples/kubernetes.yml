@@ -88,12 +88,12 @@ spec:
       containers:
         - name: standby
           image: my-experiment
-          # Once it has taken over it is the coordinator, and resumes as the head would.
+          # Once it has won the vote it is the coordinator, and resumes as the head would.
           command:
             - sh
             - -c
             - >-
-              grep -qs 'took over from the coordinator' /results/out/events.log &&
+              grep -qs 'won the workers' /results/out/events.log &&
               exec slowlight resume /results/out --listen 0.0.0.0:7001 --workers 16;
               exec slowlight standby --join slowlight:7000 --listen 0.0.0.0:7001
               --advertise slowlight-standby -o /results/out

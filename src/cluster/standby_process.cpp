@@ -20,6 +20,7 @@
 #include "cluster/net/seeker.hpp"
 #include "cluster/net/stop_signals.hpp"
 #include "cluster/net/token_source.hpp"
+#include "cluster/run/event_log.hpp"
 #include "cluster/run/old_results.hpp"
 #include "cluster/run/output_folder.hpp"
 #include "cluster/run/standby_link.hpp"
@@ -80,8 +81,13 @@ class StandbyProcess final : private Follower::Network {
     while (!follower_.verdict()) io_.run_one();
     const std::optional<Outcome> end = follower_.verdict()->end;
     std::optional<JobResult> closed;  // in a job, since the disk may hang
+    const bool has_won = !end || (is_stopped_ && follower_.has_won());
     executor_.run(
-        JobQueue::kCommit, [this, &end] { close_folder(end && end->status == Outcome::Status::kRefused); },
+        JobQueue::kCommit,
+        [this, &end, has_won] {
+          if (has_won) record_vote();
+          close_folder(end && end->status == Outcome::Status::kRefused);
+        },
         [&closed](const JobResult& result) { closed = result; });
     while (!closed) io_.run_one();
     if (closed->error) std::rethrow_exception(closed->error);
@@ -99,6 +105,12 @@ class StandbyProcess final : private Follower::Network {
   const std::string& coordinator_host() const { return coordinator_host_; }
 
  private:
+  // From here on only a `resume` in this folder goes on with the run. examples/kubernetes.yml looks for it.
+  void record_vote() try {
+    folder_.log(kEventLog, "", EventLog::line_of("won the workers' vote"));
+  } catch (const Error&) {  // A full disk is dealt with by what follows.
+  }
+
   // A launch that was refused leaves nothing here either, or the next would find another run.
   void close_folder(bool is_refused) {
     folder_.ledger().sync("");

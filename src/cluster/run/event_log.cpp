@@ -16,9 +16,11 @@ void EventLog::note_costs(EpochNumber epoch, VirtualTime start, VirtualTime end,
   append(pacing::kCostTableName, pacing::kCostTableHeader, pacing::cost_rows(epoch, start, end, costs));
 }
 
-void EventLog::record(const std::string& text) {
-  append(kEventLog, "", fmt::format("{:%F %T} {}\n", fmt::localtime(std::time(nullptr)), text));
+std::string EventLog::line_of(const std::string& text) {
+  return fmt::format("{:%F %T} {}\n", fmt::localtime(std::time(nullptr)), text);
 }
+
+void EventLog::record(const std::string& text) { append(kEventLog, "", line_of(text)); }
 
 void EventLog::release() {
   holds_back_ = false;

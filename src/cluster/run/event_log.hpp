@@ -18,6 +18,8 @@ class EventLog final : public RunLog {
   void note_costs(EpochNumber epoch, VirtualTime start, VirtualTime end,
                   std::span<const EpochCosts> costs) override;
 
+  static std::string line_of(const std::string& text);  // with the time
+
   // Only in the folder.
   void record(const std::string& text);
 

@@ -94,6 +94,7 @@ class Follower {
   RunId run() const { return office_.term.run; }
   RunPolicy policy() const;
   bool has_pact() const { return ballot_.has_value(); }
+  bool has_won() const { return ballot_ && ballot_->is_won_by(Side::kStandby); }
   bool may_take_over() const;  // now, or has done so
   bool wants_connection() const { return state_.is<following::Calling, following::Alone>() && !disk_hangs(); }
   std::optional<Verdict> verdict() const;
@@ -108,7 +109,6 @@ class Follower {
   void speak(const Note& note);
   void keep_alive(WallDuration elapsed);
   void canvass(WallDuration elapsed);
-  bool has_won() const { return ballot_ && ballot_->is_won_by(Side::kStandby); }
   bool disk_hangs() const { return stalled_ >= charter_.policy.failure_timeout / 2; }
   void take_over_if_due();
   void hang_up(auto next);

@@ -9,7 +9,8 @@ import time
 
 import pytest
 
-from harness import PATIENCE_S, SLOWLIGHT, Output, experiment, fat_tree, program, slowlight, wait_until
+from harness import (PATIENCE_S, ROOT, SLOWLIGHT, Output, experiment, fat_tree, program, slowlight,
+                     wait_until)
 from machines import BRISK, WITH_TOKEN, Machines, events, free_port, log_of, status, while_alive
 
 ENDLESS = experiment(program("all", "sleep", 9000), stop="9000s", dilation=1, topology=fat_tree(1, 3, 1))
@@ -287,3 +288,15 @@ def test_a_standby_that_misses_the_end_does_not_call_the_run_aborted(lab):
     slowlight("report", pair.copy.path, "-o", lab.path / "report.html")
     slowlight("resume", pair.copy.path, "--threads", 1)
     assert (pair.copy.summary["status"], pair.copy.digest) == ("complete", head.digest)
+
+
+def test_a_standby_that_is_stopped_once_it_has_won_leaves_the_line_that_its_pod_looks_for(lab):
+    mark = re.search("grep -qs '(.*)'", (ROOT / "examples/kubernetes.yml").read_text())[1]
+    pair = Pair(lab).begin()
+    assert mark not in events(pair.copy)
+    pair.head.process.kill()
+    while "taking over" not in log_of(pair.copy):  # at once, before it can say that it took over
+        assert pair.copy.process.poll() is None
+    pair.copy.process.terminate()
+    assert pair.copy.process.wait(PATIENCE_S) != 0
+    assert mark in events(pair.copy)
