@@ -115,7 +115,7 @@ std::string ResumedFolder::doubt_about(RunId run, std::span<ReadableDisk* const>
 std::string ResumedFolder::objection(RunId run, std::span<ReadableDisk* const> workers,
                                      const std::set<DiskId>& disks) {
   if (std::string doubt = doubt_about(run, workers); !doubt.empty()) return doubt;
-  if (!may_be_shared_) return "";
+  if (!may_be_shared_ || takes_over_) return "";
   for (const std::string& path : paths_of(workers, run)) {
     if (holds_run(run, path) && !fs::equivalent(path, path_) && is_running_on(path, disks)) {
       return fmt::format(
@@ -175,6 +175,13 @@ RunRecord ResumedFolder::find_record(std::span<ReadableDisk* const> workers) {
 void ResumedFolder::open(History& history, std::span<ReadableDisk* const> workers, bool may_wait) {
   shares_state_ = history.run.output != path_ && holds_run(history.run.id, history.run.output) &&
                   !is_complete_in(history.run.output);
+  if (shares_state_ && takes_over_) {
+    // If it has followed a copy, that is among these. A coordinator that is only paused will come back.
+    std::set<std::string> others = paths_of(workers, history.run.id);
+    others.erase(history.run.output);
+    others.erase(path_);
+    shares_state_ = !others.empty() || LocalDisk(Path(history.run.output) / kLedgerFolder).is_locked();
+  }
   mend_private_answers(folder_, history.run);
   if (has_damaged_answers(folder_, history.run) || !folder_.ledger().status_of(kAnswersFile)) {
     for (ReadableDisk* worker : workers) {

@@ -14,8 +14,13 @@ class ResumedFolder final : public Resumer::Folder {
 
   // `folder` outlives it. `named` is the run that the user asks for, if any. Unless the workers' state
   // `may_be_shared`, it lies inside the folder. `open` makes the run ready for a history.
-  ResumedFolder(OutputFolder& folder, std::optional<RunId> named, bool may_be_shared, Open open)
-      : folder_(folder), named_(named), may_be_shared_(may_be_shared), open_(std::move(open)) {}
+  ResumedFolder(OutputFolder& folder, std::optional<RunId> named, bool may_be_shared, bool takes_over,
+                Open open)
+      : folder_(folder),
+        named_(named),
+        may_be_shared_(may_be_shared),
+        takes_over_(takes_over),
+        open_(std::move(open)) {}
 
   // Returns whether the folder has the run's record. Throws InputError.
   bool lock();
@@ -27,6 +32,7 @@ class ResumedFolder final : public Resumer::Folder {
   void open(History& history, std::span<ReadableDisk* const> workers, bool may_wait) override;
 
   // Whether the folder in which the run was launched is another, and still needs the workers' state.
+  // That of a dead coordinator whose standby `takes_over` does not.
   bool shares_state() const { return shares_state_; }
 
   // Whether the experiment's private texts are still damaged. A worker that was not asked may have them.
@@ -43,7 +49,7 @@ class ResumedFolder final : public Resumer::Folder {
   OutputFolder& folder_;
   const Path& path_ = folder_.path();
   std::optional<RunId> named_;
-  bool may_be_shared_;
+  bool may_be_shared_, takes_over_;
   Open open_;
   bool shares_state_ = false;
   bool lacks_texts_ = false;

@@ -20,7 +20,7 @@ Run::Run(Surroundings surroundings, Job job)
     : RunCourse(std::move(job), surroundings.pool, surroundings.policy, surroundings.state_outlasts_output),
       surroundings_(std::move(surroundings)),
       launched_(job_.launched == WallDuration{} ? wall_now() : job_.launched),
-      resumed_folder_(folder_, job_.named_run, surroundings_.state_outlasts_output && !job_.takes_over,
+      resumed_folder_(folder_, job_.named_run, surroundings_.state_outlasts_output, job_.takes_over,
                       [this](History& history, std::span<ReadableDisk* const> workers, bool may_wait) {
                         contents_.open(history, workers, may_wait, job_);
                         prepare();

@@ -295,8 +295,22 @@ def test_a_standby_that_is_stopped_once_it_has_won_leaves_the_line_that_its_pod_
     pair = Pair(lab).begin()
     assert mark not in events(pair.copy)
     pair.head.process.kill()
+    deadline = time.monotonic() + PATIENCE_S
     while "taking over" not in log_of(pair.copy):  # at once, before it can say that it took over
-        assert pair.copy.process.poll() is None
+        assert time.monotonic() < deadline
     pair.copy.process.terminate()
     assert pair.copy.process.wait(PATIENCE_S) != 0
     assert mark in events(pair.copy)
+
+
+def test_a_standby_that_completes_the_run_removes_the_state_though_it_sees_the_old_folder(lab):
+    pair = Pair(lab)
+    head = pair.start({**ENDLESS, "stop": "3s"}, 1, *PATIENT, alone=True)
+    pair.copy.process = lab.spawn("standby", "--join", pair.address, "--listen", pair.other, "-o",
+                                  pair.copy.path, env=WITH_TOKEN)
+    while_alive(pair.copy, (pair.copy.path / "committed/run").exists)
+    pair.add(0)
+    wait_until(lambda: "is following" in events(head))
+    head.process.kill()
+    assert [pair.copy.process.wait(PATIENCE_S), pair.workers[0].wait(PATIENCE_S)] == [0, 0]
+    assert not list(pair.disk(0).glob("run-*"))
