@@ -1,5 +1,6 @@
 """What a program's failure left stands until a `resume` has something to put in its place."""
 import itertools
+import json
 import subprocess
 
 import pytest
@@ -36,3 +37,17 @@ def test_a_kill_while_the_report_is_replaced_leaves_one_and_no_draft(lab, call):
         if done.returncode == 1:
             break
     assert nth > 3 and not list(output.path.rglob("*.tmp")) and (output.path / "crash/mine").exists()
+
+
+def test_no_control_character_of_a_users_reaches_the_terminal(lab):
+    codes, spelt = "\x1b[2J\x9b", r"\x1b[2J\u009b"
+    (lab.inputs / "words").write_text(codes + "é\n", encoding="utf-8")
+    settings = experiment(program(0, "sh", "-c", "cat words >&2; exit 3"), variants={"a" + codes: {}})
+    file, folder = lab.inputs / "codes.yaml", lab.path / codes
+    file.write_text(json.dumps(settings, default=str))
+    for words, code, shown in ((["run", file, "--set", f"variant={json.dumps('a' + codes)}", "-o", folder], 1,
+                                f"  {spelt}é\n"),
+                               (["sweep", file, "-o", lab.path / "sweep"], 1, "[1/1]"),
+                               (["status", folder / "none"], 2, spelt)):
+        done = slowlight(*words, status=code)
+        assert shown in done.stderr and not set("\x1b\x9b") & set(done.stdout + done.stderr)
