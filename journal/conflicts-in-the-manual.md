@@ -12,7 +12,7 @@ A reading of the manual found nineteen places where it promised less than the pr
 | X4 | Scaling | Text. The README's limits say what was not reached or run. |
 | X5 | "Any Linux program" | Text |
 | X6 | Exceptions to determinism | Fixes: a process for each host, and virtual time in modules. `real-cpu-in-unknown-code` is a known issue. |
-| X7 | The watchdog counts real time | Open, as [`watchdog-follows-machine`](bugs/open-watchdog-follows-machine.md) |
+| X7 | The watchdog counts real time | Open, as [`watchdog-follows-machine`](bugs/watchdog-follows-machine.md) |
 | X8 | What `verify` checks | Text: promises 1 to 5 |
 | X9 | Checkpoints' share of a run | Text. The 7% was of a run with one checkpoint, which is timed by an estimate. |
 | X10 | A late recovery's length | Text: it holds while a checkpoint is left |

@@ -13,7 +13,7 @@ A model that read the runtime named these. Each showed when a case of `tests/gue
 | `deleted_program` | `/proc/PID/exe` read `/NAME (deleted)` | A removed node had only its last name | It keeps its path while it is in use |
 | `long_command_line` | Another process's `cmdline` ended at 4,096 bytes | Only a page was kept | All is kept |
 
-The earlier leads on programs all showed, and have entries of their own: [the watchdog](open-watchdog-follows-machine.md),
+The earlier leads on programs all showed, and have entries of their own: [the watchdog](watchdog-follows-machine.md),
 [the CPU's maker](real-cpu-shows.md), [a private mapping](private-map-copies-file.md), [a failed run's end](failed-run-ends-by-wall-time.md) and
 [a page suspected in error](constant-makes-page-suspect.md). None was refuted.
 

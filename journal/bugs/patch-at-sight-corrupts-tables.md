@@ -9,7 +9,7 @@
   of them, no other way leads out, and a path from the entry leads to the estimate.
 - **Test:** `test_a_table_beside_generated_code_is_not_changed` and `test_a_table_in_the_segment_of_the_code_is_not_changed_or_stepped_for` in
   `tests/e2e/execution/test_program_state.py`. The guest `rare_estimate` now holds such a function, since its earlier bytes could not be told from a table.
-- **Cost:** a generated `xsave` and its kind [show the real CPU again](open-real-cpu-in-unknown-code.md), so their test went. Another compiler's
+- **Cost:** a generated `xsave` and its kind [show the real CPU again](real-cpu-in-unknown-code.md), so their test went. Another compiler's
   unreached estimate keeps its page stepping. Time was not measured.
 - **What failed:** with no patch before arrival at all, 20,000 calls of Java's `log`, `exp`, `sin` or `pow`, or of its checksums, whose stubs share those pages,
   had not ended after 20 s. One pass over a function was too few: in `pow` only a jump backwards leads to one estimate.

@@ -12,4 +12,4 @@
 - **Cost:** the reader's program took 1.5 s, 1.1 s on 682950d, and 6.7 s with only the search for bare spins; one run each. A thread that computes with integers
   alone beside another takes up to 1,536 single steps in each 0.1 s, in place of 192.
 - **What is left:** the waiter too is stopped between calls when its branches run out. If it is then inside a section for which the lender spins, and that spin
-  counts, the run [fails by name](open-spin-that-counts.md). Stepping both threads until one makes a call would have no bound.
+  counts, the run [fails by name](spin-that-counts.md). Stepping both threads until one makes a call would have no bound.

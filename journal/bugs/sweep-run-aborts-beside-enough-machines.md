@@ -8,4 +8,4 @@
 - **Cost:** A run that no machine can take fails once more. Repeating that try without each machine that refused it took 136 starts of a worker among 16 machines, so there is only one.
 
 The first version passed the simulation, and failed on real processes under a stand-in for the OOM killer, in three ways. A run that aborts at a loss has often been lent another machine by then, and so did not count as stranded.
-The machine that it had just killed was left out of "all". And the last try left out one worker after another before it [parted its hosts](open-unequal-guests-abort-on-full-machines.md). The last of these has no test in CI.
+The machine that it had just killed was left out of "all". And the last try left out one worker after another before it [parted its hosts](unequal-guests-abort-on-full-machines.md). The last of these has no test in CI.

@@ -13,4 +13,4 @@
     alone. Results would follow the machine's speed.
   - Stepping after every call while another thread could run. That is exact, but a step costs as much as a hundred calls, and no number of steps is enough.
   - Having the patcher find such loops, and treat them as `pause`. It would have to decode every function, where it now decodes few, and could not see
-    [generated code](open-spin-in-parallel-streams.md).
+    [generated code](spin-in-parallel-streams.md).
