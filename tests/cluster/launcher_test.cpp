@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <functional>
 #include <iterator>
 
 #include "base/scratch_folder.hpp"
@@ -20,14 +21,19 @@ constexpr WallDuration kPatience = 100ms;
 class Logins {
  public:
   explicit Logins(const std::string& script, WallDuration login_patience = 1min)
-      : launcher(io_, {{.name = "the worker",
+      : Logins([&](const Path& folder) {
+          return Recipe{.name = "the worker",
                         .program = "/bin/sh",
                         .argv = {"sh", "-c",
-                                 fmt::format("cd {}; set -- {}; echo $2 >> families; {}",
-                                             folder_.path().string(), kFamilyMark, script)},
+                                 fmt::format("cd {}; set -- {}; echo $2 >> families; {}", folder.string(),
+                                             kFamilyMark, script)},
                         .input = std::make_shared<Bytes>(kInputBytes, 'x'),
                         .patience = kPatience,
-                        .login_patience = login_patience}}) {
+                        .login_patience = login_patience};
+        }) {}
+
+  explicit Logins(const std::function<Recipe(const Path&)>& recipe_in)
+      : launcher(io_, {recipe_in(folder_.path())}) {
     std::signal(SIGPIPE, SIG_IGN);
   }
 
@@ -43,6 +49,8 @@ class Logins {
   bool make(const char* file) {
     return run_until([&] { return exists(folder_.path() / file); }, 30s);
   }
+
+  bool has(const char* file) const { return exists(folder_.path() / file); }
 
   void touch(const char* file) const { std::ofstream{folder_.path() / file}; }
 
@@ -116,6 +124,45 @@ TEST(Launcher, keeps_the_login_of_a_worker_that_has_joined) {
   logins.launcher.on_joined(logins.families().front());
   logins.touch("go");
   EXPECT_FALSE(logins.reach(2, 10 * kPatience));
+}
+
+// The real recipe, with an ssh whose shared connection takes a part of one upload, and then stands still.
+// `unshared` is what a connection of its own does before it logs in.
+Logins behind_shared_connection(const std::string& unshared, WallDuration login_patience) {
+  return Logins([&](const Path& folder) {
+    std::ofstream(folder / "ssh") << fmt::format(R"(cd {}
+case "$*" in
+  "-O check "*) exit ;;
+  "-S none "*" true") {}; exit ;;
+  "-S none "*) touch unshared; exec sleep 600 ;;
+esac
+[ -e cut ] || {{ touch cut; head -c 3000000 > /dev/null; }}
+echo 1 >> families; exec sleep 600)",
+                                                 folder.string(), unshared);
+    ClusterOptions options;
+    options.ssh = "sh " + (folder / "ssh").string();
+    Recipe recipe = ssh_recipes(options, {ListedMachine{}}, {}, "secret").front();
+    recipe.input = std::make_shared<Bytes>(kInputBytes, 'x');
+    recipe.patience = 10 * kPatience;
+    recipe.login_patience = login_patience;
+    return recipe;
+  });
+}
+
+TEST(Launcher, goes_past_a_shared_connection_as_soon_as_the_cut_heals) {
+  Logins logins = behind_shared_connection(
+      "[ -e healed ] || { touch tried; echo Connection timed out >&2; exit 255; }", 10min);
+  ASSERT_TRUE(logins.make("tried"));
+  EXPECT_FALSE(logins.has("unshared"));
+  logins.touch("healed");
+  EXPECT_TRUE(logins.make("unshared"));
+}
+
+TEST(Launcher, keeps_to_a_shared_connection_that_is_the_only_way_in) {
+  Logins logins = behind_shared_connection("touch tried; echo Permission denied >&2; exit 255", kPatience);
+  ASSERT_TRUE(logins.make("tried"));
+  EXPECT_TRUE(logins.reach(logins.families().size() + 2));
+  EXPECT_FALSE(logins.has("unshared"));
 }
 
 }  // namespace

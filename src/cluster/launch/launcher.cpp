@@ -75,8 +75,9 @@ Launcher::Launcher(asio::io_context& io, std::vector<Recipe> recipes) : io_(io) 
 }
 
 void Launcher::kill_all() {
-  for (const Child& child : children_) {
+  for (Child& child : children_) {
     if (child.pid != 0) kill(child.pid, SIGKILL);
+    child.end_probe();
   }
 }
 
@@ -116,6 +117,7 @@ void Launcher::tick() {
       kill(-child.pid, SIGKILL);
       child.upload->is_over = true;
       ++child.stalls;
+      start_probe(child);
     }
   }
   for (Child& child : children_) {
@@ -133,6 +135,8 @@ void Launcher::on_joined(uint64_t family) {
   ++child->joined;
   child->left.reset();
   child->stalls = 0;
+  child->starts_unshared = false;
+  child->end_probe();
   if (child->upload) child->upload->is_over = true;
 }
 
@@ -184,6 +188,7 @@ void Launcher::start(Child& child) {
   child.is_adopted = false;
   child.left.reset();
   Recipe recipe = child.recipe;
+  if (std::exchange(child.starts_unshared, false)) recipe.argv = recipe.unshared_argv;
   if (std::string& script = recipe.argv.back(); recipe.input)
     script.replace(script.find(kFamilyMark), kFamilyMark.size(), fmt::format("--family {}", child.family));
   std::array<int, 2> ends{-1, -1};
@@ -214,6 +219,29 @@ void Launcher::start(Child& child) {
       [note, stream = child.input, bytes = child.recipe.input](asio::error_code, size_t all) { note(all); });
 }
 
+// A connection that the user shares backs off too, and is not ours to end. It may also be the only way in, so
+// logins keep to it until another is known to work.
+void Launcher::start_probe(Child& child) {
+  child.end_probe();
+  if (child.recipe.probe_argv.empty() || child.was_probe_refused) return;
+  const Fd nothing(open("/dev/null", O_RDONLY | O_CLOEXEC));
+  child.probe =
+      std::max(spawn({.program = child.recipe.program, .argv = child.recipe.probe_argv}, nothing), 0);
+}
+
+void Launcher::Child::end_probe() {
+  if (probe != 0) kill(-std::exchange(probe, 0), SIGKILL);
+}
+
+void Launcher::note_probe_end(Child& child, int status) {
+  child.probe = 0;
+  child.was_probe_refused = WIFEXITED(status) && WEXITSTATUS(status) == kProbeRefused;
+  if (status != 0) return;
+  if (child.pid != 0 && !child.upload->is_over && !child.is_logging_in()) return;  // it has been answered
+  child.starts_unshared = true;
+  if (child.pid != 0) kill(-child.pid, SIGKILL);
+}
+
 void Launcher::drop_unstarted() {
   for (const Child& child : children_) {
     if (child.is_receiving()) kill(-child.pid, SIGTERM);
@@ -224,6 +252,8 @@ void Launcher::reap() {
   int status = 0;
   pid_t pid = 0;
   while ((pid = waitpid(-1, &status, WNOHANG | __WALL)) > 0) {
+    if (const auto probed = std::ranges::find(children_, pid, &Child::probe); probed != children_.end())
+      note_probe_end(*probed, status);
     const auto child = std::ranges::find(children_, pid, &Child::pid);
     if (child == children_.end()) continue;
     child->pid = 0;

@@ -69,13 +69,19 @@ class Launcher {
     bool is_adopted = false;
     uint32_t joined = 0;               // its workers
     std::optional<WallDuration> left;  // when the last of them did
+    pid_t probe = 0;                   // runs beside the logins that follow a stall
+    bool was_probe_refused = false;
+    bool starts_unshared = false;  // the next time only
 
+    void end_probe();
     bool is_logging_in() const;
     bool is_receiving() const { return pid != 0 && recipe.input && upload->sent < recipe.input->size(); }
     bool stands_still(WallDuration now) const;
   };
 
   void start(Child& child);
+  static void start_probe(Child& child);
+  static void note_probe_end(Child& child, int status);
   void reap();
   bool has_only_inherited_children() const;
   static void note_failure(Child& child, std::string end, bool is_final);

@@ -32,6 +32,16 @@ constexpr const char* kRemoteScript =
     R"({{ echo "slowlight:" {name} "got only a part of the program" >&2; exit 1; }}; )"
     R"("$program" {command} {family} --launched --shipped "$program" --name {name} --join {join} {options})";
 
+// ssh's status is the same for a cut and for a refusal, so only its words tell them apart.
+constexpr std::string_view kProbeScript = R"sh(reach() (exec {ssh} "$@")
+reach -O check "$@" >/dev/null 2>&1 || exit 1
+until said=$(reach -S none -o LogLevel=ERROR "$@" true 2>&1); do
+  case $said in
+    *"timed out"* | *"No route to host"* | *"is unreachable"* | *"Temporary failure"*) sleep 1 ;;
+    *) exit {refused} ;;
+  esac
+done)sh";
+
 // A ~ that begins a path, $NAME and ${NAME} mean what they do on that machine. Nothing else is the shell's.
 std::string worker_word(std::string word) {
   static const std::regex variable(R"(\$(?:([A-Za-z_]\w*)|\{([A-Za-z_]\w*)\}))");
@@ -105,13 +115,20 @@ std::vector<Recipe> ssh_recipes(const ClusterOptions& options, const std::vector
     argv.insert(argv.begin(), {"sh", "-c", fmt::format(R"(exec {} "$@")", options.ssh), "ssh", "-T", "-o",
                                "BatchMode=yes", "-o", "ConnectTimeout=20", "-o", "ServerAliveCountMax=120",
                                "-o", fmt::format("ServerAliveInterval={}", alive_interval.count())});
+    std::vector<std::string> probe = argv;
+    probe[2] = fmt::format(fmt::runtime(kProbeScript), fmt::arg("ssh", options.ssh),
+                           fmt::arg("refused", kProbeRefused));
     argv.push_back("exec sh -c " + shell_word(script));
+    std::vector<std::string> unshared = argv;
+    unshared[2] = fmt::format(R"(exec {} -S none "$@")", options.ssh);
     recipes.push_back({.name = fmt::format("the {} on {}", command, machine.name),
                        .machine = machine.name,
                        .program = "/bin/sh",
                        .argv = std::move(argv),
                        .input = input,
                        .patience = 3 * alive_interval,
+                       .probe_argv = std::move(probe),
+                       .unshared_argv = std::move(unshared),
                        .kind = kind,
                        .delay = kind == Recipe::Kind::kInherited ? options.policy.failure_timeout : 0s});
   };

@@ -20,6 +20,9 @@ struct Recipe {
   std::shared_ptr<const Bytes> input;    // written to its standard input, which then stays open
   WallDuration patience{};  // for a lost worker, or an upload that stands still; if it is started by ssh
   WallDuration login_patience = 30s;  // for a login that is not answered
+  // Exits with 0 once the machine can be reached past a shared ssh connection, as `unshared_argv` then does.
+  std::vector<std::string> probe_argv;
+  std::vector<std::string> unshared_argv;
   enum class Kind : uint8_t {
     kWorker,
     kInherited,  // a worker that an earlier coordinator has started, unless it is lost
@@ -31,6 +34,9 @@ struct Recipe {
 
 // In the last word of such a recipe, in place of a number that differs with each start.
 inline constexpr std::string_view kFamilyMark = "--family FAMILY";
+
+// A probe's status if trying again could get the user banned.
+inline constexpr int kProbeRefused = 3;
 
 // By default their threads add up to the cores of this machine.
 std::vector<Recipe> local_recipes(const ClusterOptions& options, const Path& state,
