@@ -113,5 +113,7 @@ def test_a_recovery_does_not_wait_for_a_spare_with_a_slow_link(stage, expected):
     stage.reach()
     stage.kill(1)
     stage.wait_for(lambda: "new progress" in stage.log())
-    assert "is slow, so the others go on without it: it has not fetched" in stage.log()
+    recovery = stage.log().partition("new progress")[0]
+    was_called = "on 2 workers" in recovery  # its link may have delayed even its answer to the roll call
+    assert ("is slow, so the others go on without it: it has not fetched" in recovery) == was_called
     assert stage.assert_promises_held(expected)["recoveries"] == 1
