@@ -7,6 +7,7 @@
 - **Test:** `test_but_a_machine_gives_up_on_them_in_the_end_and_blames_no_program` in `tests/e2e/execution/test_translated.py`, which switches the minute off.
 - **Cost:** A finite computation of over 10 minutes without a call now needs a higher `host.watchdog`. Each worker gets a second try, so the default wait is 20 minutes.
 - **Why the minute:** the bug's script wanted an end within 100 times a watchdog of 10 ms. But `test_however_long_they_really_take` rightly wants a finite program to finish, and that took 1,300 times its watchdog of 2 ms. Nothing tells the two apart, so small watchdogs go by the count alone.
+- **Tried, and failed:** without the minute (`SLOWLIGHT_TEST_WITHOUT=patience`), the script passes: the run ends after 0.3 s of CPU time, or 27 times its watchdog. But the finite program of that test is then given up on twice, and its run aborts.
 
 ## Beside another core
 
