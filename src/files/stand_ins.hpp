@@ -21,11 +21,12 @@ inline constexpr std::string_view kStandInMark = "stand-in";
 
 class StandIns {
  public:
-  // What is true of one. A folder's has only its name.
+  // What is true of a file's.
   enum class Kept : char { kName = 'n', kSize = 's' };
 
-  // A line of the marker.
+  // A line of the marker. A folder that no run listed has only the `names` that they used.
   static std::string line_for(const Path& within_pack, Kept kept);
+  static std::string line_for_folder(const Path& within_pack, size_t names);
 
   // There are none if `pack` is empty. Throws Error.
   explicit StandIns(const Path& pack);
@@ -36,6 +37,7 @@ class StandIns {
 
  private:
   std::map<Path, Kept> kept_;
+  std::map<Path, size_t> names_;  // by folder
 };
 
 }  // namespace slowlight

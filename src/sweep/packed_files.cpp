@@ -187,15 +187,23 @@ Path PackedFiles::write(const Path& root) {
 }
 
 std::string PackedFiles::list_stand_ins(const Path& pack, const Path& home) const {
+  const auto place_of = [&](const Path& path) { return (home / path / "").lexically_normal().parent_path(); };
   std::string lines;
+  std::set<Path> unlisted = {place_of("")};
   for (const auto& [path, file] : files_) {
-    const Path place = (home / path).lexically_normal();
+    const Path place = place_of(path);
     const bool is_folder = file.pin.kind == EntryKind::kFolder;
-    if (file.known >= Known::kText || file.pin.kind == EntryKind::kLink ||
-        (is_folder && (listed_.contains(path) || !exists(pack / place / kEmptyFolderMarker))))
-      continue;
-    lines += StandIns::line_for(
-        place, is_folder || file.known == Known::kName ? StandIns::Kept::kName : StandIns::Kept::kSize);
+    for (Path folder = is_folder ? place : place.parent_path();
+         folder.has_filename() && !is_within(home, folder); folder = folder.parent_path())
+      unlisted.insert(folder);
+    if (is_folder || file.known >= Known::kText || file.pin.kind == EntryKind::kLink) continue;
+    lines +=
+        StandIns::line_for(place, file.known == Known::kName ? StandIns::Kept::kName : StandIns::Kept::kSize);
+  }
+  for (const Path& path : listed_) unlisted.erase(place_of(path));
+  for (const Path& folder : unlisted) {
+    const size_t names = std::distance(fs::directory_iterator(pack / folder), {});
+    lines += StandIns::line_for_folder(folder, names - exists(pack / folder / kEmptyFolderMarker));
   }
   return lines;
 }

@@ -274,6 +274,19 @@ def test_other_settings_take_no_stand_in_for_the_file(lab, use, name):
     assert f"/{name}, of which the pack has only a stand-in" in reason
 
 
+@pytest.mark.parametrize("folder", ["data", ".", "../tools"])
+def test_a_folder_that_no_run_listed_is_not_listed_in_part(lab, folder):
+    file = project(lab.path / "project", "cat $1/a; $2 $1", folder, "{use}", vars={"use": ":"},
+                   show=[f"{folder}/a"], files={f"exp/{folder}/a": "1", f"exp/{folder}/b": "2"})
+    assert_a_clone_runs_alike(lab, file)
+    listing = "sweep", "pack", "--set", "vars.use=ls", *ONE, "-o"
+    slowlight(*listing, "partial", cwd=lab.path, status=1)
+    assert "of which the pack has only a stand-in" in Output(lab.path / "partial/seed=1").summary["reason"]
+    next((lab.path / "pack/files").rglob("a")).with_name("b").write_text("2")
+    slowlight(*listing, "whole", cwd=lab.path, status=1)
+    assert Output(lab.path / "whole/seed=1").text(0).startswith("1a\nb\n")
+
+
 def test_the_true_file_may_take_a_stand_ins_place(lab):
     file = project(lab.path / "project", "echo * >&2; test -s b; $1 a b", "{use}", vars={"use": ":"},
                    files={"exp/a": "1", "exp/b": "2"})
