@@ -161,6 +161,8 @@ mode_t mode_behind_links(const Path& original, const Path& place) {
 
 bool has_secret_name(const Path& path) { return has_name_among(path, kSecretNames); }
 
+std::span<const char* const> secret_names() { return kSecretNames; }
+
 bool has_secret_settings_name(const Path& file) { return has_name_among(file, kSecretSettingsNames); }
 
 bool has_source_name(const Path& path) {

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <functional>
+#include <span>
 
 #include "base/file.hpp"
 
@@ -12,7 +13,10 @@ namespace slowlight {
 // By the usual families of names, with editors' backups of them.
 bool has_secret_name(const Path& path);
 
-// Likewise, for the names that an argument is enough to show.
+// Those families, as patterns. Most are plain names.
+std::span<const char* const> secret_names();
+
+// Like has_secret_name(), for the names that an argument is enough to show.
 bool has_secret_settings_name(const Path& file);
 
 // Whether it is named as a script or a module of one is.

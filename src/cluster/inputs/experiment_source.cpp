@@ -29,6 +29,7 @@ class RecordedFiles final : public InputFiles {
     if (const auto known = record.find(question); known != record.end()) return known->second;
     if (stored_ != nullptr && stored_->answers.contains(question))
       return record[question] = stored_answer(question);
+    if (const auto place = place_of_gone(question)) return record[question] = *place;
     std::string answer = machine_.answer(question, lookup);
     if (stored_ != nullptr) note_unstored(question, answer);
     return record[question] = std::move(answer);
@@ -53,6 +54,15 @@ class RecordedFiles final : public InputFiles {
                                    stored_->answers));
     }
     return answer;
+  }
+
+  // A setting may name a file that is no longer on the machine, if the stored run has a copy.
+  std::optional<Path> place_of_gone(const std::string& question) const {
+    const std::string asks = place_question("");
+    if (stored_ == nullptr || !question.starts_with(asks)) return std::nullopt;
+    const Path named = question.substr(asks.size());
+    std::error_code unseen;
+    return exists(named, unseen) ? std::nullopt : stored_->place_of_copied(named);
   }
 
   void note_unstored(const std::string& question, std::string& answer) {

@@ -108,9 +108,18 @@ bool passes_over_names(const Pin& listing, const Path& folder, const Visibility&
                        const Survey& seen, const BlobFolder& blobs) {
   if (!visibility.may_hold_neighbours(folder)) return false;
   const std::optional<size_t> count = seen.count_names(folder);
-  if (!count || is_withheld(listing)) return is_withheld(listing);
-  const Bytes names = blobs.read(listing.blob).value_or("");
-  return *count > std::ranges::count(names, '\0') + size_t{seen.has_name(folder / "__pycache__")};
+  if (!count) return is_withheld(listing);
+  std::set<std::string> due;  // those that it has, and those that today's lacks too
+  contract::for_each_listed(blobs.read(listing.blob).value_or(""),
+                            [&](EntryKind, ByteView name) { due.emplace(name); });
+  const auto excuse = [&](const char* name) {
+    if (seen.has_name(folder / name)) due.emplace(name);
+  };
+  const size_t listed = due.size();
+  std::ranges::for_each(secret_names(), excuse);
+  if (is_withheld(listing) && due.size() == listed) return true;  // no secret explains its mark
+  excuse("__pycache__");
+  return *count > due.size();
 }
 
 }  // namespace
@@ -319,6 +328,16 @@ Path StoredInputs::follow(Path path, Pins& links) const {
     path = Path(target.native() + path.native().substr(step->path.size())).lexically_normal();
   }
   return path;
+}
+
+std::optional<Path> StoredInputs::place_of_copied(const Path& named) const {
+  Pins links;
+  Path place;
+  for (const Path& part : named) place = follow((place / part / "").lexically_normal().parent_path(), links);
+  const bool is_copied = std::ranges::any_of(pins, [&](const Pin& pin) {
+    return pin.blob && is_file(pin) && real_path(pin, inputs.policy.experiment_folder) == place;
+  });
+  return is_copied ? std::optional(place) : std::nullopt;
 }
 
 bool StoredInputs::has_used_folder_of(const Path& program) const {

@@ -61,6 +61,9 @@ struct StoredInputs {
   // that passed over names serves only a run that `repeats` this one's settings.
   Pins pins_under(const FilePolicy& policy, Originals& machine, bool repeats) const;
 
+  // Where a file lay of which it has a copy.
+  std::optional<Path> place_of_copied(const Path& named) const;
+
   // Where `path` led, by its pins. `links` gets those on the way.
   Path follow(Path path, Pins& links) const;
 

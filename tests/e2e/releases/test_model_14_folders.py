@@ -77,6 +77,13 @@ def test_a_listing_that_passed_over_names_serves_only_the_same_settings(lab, nam
     assert hiding.text(0) == "shown\n"
 
 
+def test_a_file_that_an_argument_named_can_be_shown_from_its_copy(lab):
+    stored = unpack(lab, "model_14_listing")("named")
+    hiding = run(stored.path / "experiment.yaml", lab.path / "hiding", "--set", "hide=[../files]",
+                 "--set", "show=[../files/shown]")
+    assert hiding.text(0) == "shown\n"
+
+
 def test_one_that_was_whole_serves_any(lab):
     stored = unpack(lab, "model_14_listing")("whole")
     assert run(stored.path / "experiment.yaml", lab.path / "other", "--set", "seed=2").text(0) == "shown\n"

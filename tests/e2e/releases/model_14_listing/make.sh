@@ -7,7 +7,7 @@ set -e
 built=$(realpath "$1") here=$(dirname "$(realpath "$0")")
 mount -t tmpfs none /mnt && cd /mnt && hostname lab && ip link set lo up
 touch empty && mount --bind empty /etc/ld.so.cache
-mkdir -p x folders files folder/sub whole/__pycache__
+mkdir -p x folders files folder/sub whole/__pycache__ whole/.git
 touch files/shown files/other folder/shown whole/shown
 cc -Os -s -static -nostdlib -fno-stack-protector -fno-asynchronous-unwind-tables -o x/list -xc - <<'END'
 static long call(long number, long a, long b, long c) {
@@ -34,4 +34,6 @@ programs: [{hosts: 0, run: [./list, ../$name]}]
 END
   "$built" run x/e.yaml -o folders/$name --threads 1
 done
+sed -i '/^show/d; s,\.\./whole,../files\, ../files/shown,' x/e.yaml
+"$built" run x/e.yaml -o folders/named --threads 1
 tar --sort=name -C folders -c . | zstd -19 >"$here/folders.tar.zst"
