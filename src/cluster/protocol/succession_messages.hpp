@@ -25,10 +25,11 @@ struct Term {
 using VoterId = uint64_t;  // one life of a worker's process
 using PactId = uint64_t;
 
-// What a standby knew of its coordinator: instants, by its own executor's clock.
+// What a standby knew of its coordinator. The instants are by its own executor's clock.
 struct Interregnum {
   WallDuration last_commit{};
   WallDuration last_heard{};
+  uint32_t recoveries = 0;
 };
 
 enum class Side : uint8_t { kNeither, kCoordinator, kStandby };

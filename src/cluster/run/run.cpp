@@ -118,6 +118,7 @@ void Run::make_coordinator(Coordinator::Settings settings, History history, cons
   settings.picks_team = picks_team();
   settings.last_commit = contents_.shown().last_commit;
   settings.recoveries = halted && halted->recoveries ? *halted->recoveries : contents_.shown().recoveries;
+  if (job_.interregnum) settings.recoveries = std::max(settings.recoveries, job_.interregnum->recoveries);
   settings.dilation = contents_.experiment().dilation;
   settings.nonce = static_cast<uint32_t>(random_word());
   settings.status_secret = roster_.status_secret();
@@ -320,6 +321,7 @@ void Run::open_office(const Office& office) {
       StandbyLink::Handlers{.notify = std::bind_front(&Run::notify, this),
                             .call_roll = [this] { coordinator() ? coordinator()->regather() : void(); },
                             .stand_down = [this](const std::string& reason) { stand_down(reason); },
+                            .recoveries = [this] { return coordinator() ? coordinator()->recoveries() : 0; },
                             .is_ready = std::bind_front(&Run::is_ready_for_standby, this)},
       surroundings_.charter, origin, office);
 }

@@ -26,6 +26,7 @@ class StandbyLink final : private Leader::Listener {
     std::function<void(const std::string&)> notify;
     std::function<void()> call_roll;
     std::function<void(const std::string&)> stand_down;
+    std::function<uint32_t()> recoveries;
     std::function<bool()> is_ready;
   };
 
@@ -54,6 +55,7 @@ class StandbyLink final : private Leader::Listener {
   void notify(const std::string& text) override { handlers_.notify(text); }
   void call_roll() override { handlers_.call_roll(); }
   void stand_down(const std::string& reason) override { handlers_.stand_down(reason); }
+  uint32_t recoveries() const override { return handlers_.recoveries(); }
 
   Surroundings surroundings_;
   Handlers handlers_;

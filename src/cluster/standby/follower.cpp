@@ -121,6 +121,7 @@ void Follower::await_leases(WallDuration delay) {
 
 void Follower::on_beat(const note::Beat& beat) {
   await_leases(beat.takeover_delay);
+  interregnum_.recoveries = beat.recoveries;
   state_.in<Welcomed>()->is_called = beat.has_no_workers;
   if (std::exchange(office_.term, beat.term) != beat.term) store_office();
   speak(beat);
@@ -162,6 +163,7 @@ void Follower::on_note(Note note) {
     in_background([this] { return receiver_.begin(); });
   } else if (const auto* pact = std::get_if<note::Pact>(&note)) {
     await_leases(pact->takeover_delay);
+    interregnum_.recoveries = pact->recoveries;
     ballot_ = pact->voters.empty() ? std::nullopt : std::optional(Ballot{*pact});
     network_.send(note::Agreed{pact->id});
     if (!std::exchange(state_.in<Welcomed>()->has_agreed, true))

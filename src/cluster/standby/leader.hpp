@@ -24,6 +24,8 @@ class Leader final : private PoolWarden {
     virtual void call_roll() = 0;
     // Ends the run here, but leaves the workers to whoever goes on with it.
     virtual void stand_down(const std::string& reason) = 0;
+    // So far, also those that no manifest tells of yet.
+    virtual uint32_t recoveries() const { return 0; }
   };
 
   // A run of a sweep has a term like any other, but shares the pool, and is never given a standby.

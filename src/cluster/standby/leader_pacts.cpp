@@ -40,8 +40,8 @@ WallDuration Leader::takeover_delay() const {
 
 void Leader::send_beat() {
   if (!link_ || link_->is_told_of_end) return;
-  listener_.send(
-      note::Beat{executor_.now(), takeover_delay(), office_.term, without_workers_ > kDesertedAfter});
+  listener_.send(note::Beat{executor_.now(), takeover_delay(), office_.term,
+                            without_workers_ > kDesertedAfter, listener_.recoveries()});
 }
 
 void Leader::on_beat(const note::Beat& beat) {
@@ -58,7 +58,8 @@ void Leader::propose_pact() {
   std::erase_if(voters_, [this](const auto& entry) { return !pool_.has(entry.first); });
   if (end_ || !mirror() || !mirror()->is_level() || link_->owes_agreement || voters_.empty()) return;
   const std::vector<WorkerId> workers = pool_.ids();
-  Bond bond{{.id = random_.next(), .takeover_delay = takeover_delay()}, {workers.begin(), workers.end()}};
+  Bond bond{{.id = random_.next(), .takeover_delay = takeover_delay(), .recoveries = listener_.recoveries()},
+            {workers.begin(), workers.end()}};
   for (const auto& [worker, voter] : voters_) {
     if (pool_.is_staying(worker)) bond.pact.voters[voter] = pool_.machine(worker).address;
   }

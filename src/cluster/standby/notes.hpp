@@ -80,7 +80,8 @@ struct Beat {
   WallDuration takeover_delay{};  // from its arrival, until no worker can have a lease
   Term term;
   bool has_no_workers = false;  // so the standby is to ask whether they are on its side
-  void serialize(auto& archive) { archive(sent, takeover_delay, term, has_no_workers); }
+  uint32_t recoveries = 0;      // committed or not
+  void serialize(auto& archive) { archive(sent, takeover_delay, term, has_no_workers, recoveries); }
 };
 
 // From a standby that hears its coordinator, but has no whole beat to return: those may wait behind files.
@@ -128,8 +129,9 @@ struct Pact {
   std::map<VoterId, std::string> voters;  // with their addresses
   bool has_every_worker =
       false;  // that can have a lease, so that with all their votes there is none to wait out
-  WallDuration takeover_delay{};  // as in Beat
-  void serialize(auto& archive) { archive(id, voters, has_every_worker, takeover_delay); }
+  WallDuration takeover_delay{};  // as in Beat, like the next
+  uint32_t recoveries = 0;
+  void serialize(auto& archive) { archive(id, voters, has_every_worker, takeover_delay, recoveries); }
 };
 
 struct Agreed {

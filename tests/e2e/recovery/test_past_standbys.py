@@ -246,6 +246,22 @@ def test_a_standby_that_is_stopped_with_its_run_counts_no_recovery(lab):
     assert json.loads((pair.copy.path / "summary.json").read_text())["recoveries"] == 0
 
 
+def test_a_takeover_counts_the_recovery_that_had_committed_nothing(lab):
+    pair = Pair(lab)
+    head = pair.start(ENDLESS, 1, *PATIENT)
+    await_commits(head)
+    stop(head.process, pair.workers[0])
+    pair.add(0)
+    pair.resume(head, 1, *PATIENT, "--epoch", "1h")
+    pair.copy.process = lab.spawn("standby", "--join", pair.address, "--listen", pair.other, "-o",
+                                  pair.copy.path, env=WITH_TOKEN)
+    while_alive(head, lambda: "is following" in events(head))
+    head.process.kill()
+    while_alive(pair.copy, lambda: "took over" in events(pair.copy))
+    stop(pair.copy.process)
+    assert pair.copy.summary["recoveries"] == 2
+
+
 def test_a_takeover_waits_on_if_its_first_worker_cannot_list_its_disk(lab):
     (lab.inputs / "data").write_text("x" * 12345)
     pair = Pair(lab).begin({**ENDLESS, "programs": [program(0, "sh", "-c", "cksum data; sleep 9000")]})
