@@ -16,4 +16,6 @@
 - **Not taken:** a sender that probes after a while would move every long flow under PFC. A nudge by an unreliable pair would make the host's goodput and repeats unknown.
 - **Test:** `test_rdma_flows_beyond_a_paused_hosts_ready_ones_wait_for_no_timeout` in `tests/e2e/baselines/test_blind_players.py`.
 - **Cost:** two small packets for each such flow, also where the sender stood still too. By the code, a law whose window is full sends no answer, and keeps its own timer.
-- **Open for `tcp`:** beyond 64 flows it pays one round trip. Nothing was built. No message can spare a handshake, and to open every connection at the start is [the congestion of earlier flows](later-incast-slows-tcps-first-flows.md). Its script is in `tests/faults/known_bugs`.
+- **Open for `tcp`:** beyond 64 flows it pays one round trip. Its script is in `tests/faults/known_bugs`.
+- **Built for `tcp`, and not taken:** a lead of 4,096 flows for 64, which grows as slowly. The script's slowest flow then takes 1,208 µs for 1,609, which is right. But runs without a pause move. On 128 hosts at 10 Gb/s, 2,478 of 47,641 flows of 20 kB at a load of 0.3 moved, by factors from 0.60 to 1.39, and their mean by under 0.01%. None moved in two runs with 62 and 124 flows for each host.
+- **Why no lead can do:** the player is not told of a pause, so what it opens before one it also opens in a run without. After the pause only TCP Fast Open could spare the handshake, and the model's stack has none. To open every connection at the start is [the congestion of earlier flows](later-incast-slows-tcps-first-flows.md).
