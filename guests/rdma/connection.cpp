@@ -58,12 +58,12 @@ std::span<char> Messages::take_ring(uint64_t size) {
 }
 
 Connection::Connection(Device& device, Messages& messages, const PairEnds& ends, const PairOptions& options,
-                       uint32_t group, bool sends)
+                       uint32_t group)
     : device_(device),
       messages_(messages),
       ends_(ends),
       untouched_key_(Messages::untouched_key(group)),
-      pair_(device.connect(ends, options, messages.are_fresh && !sends ? kWindowMax : 0)) {}
+      pair_(device.connect(ends, options, messages.are_fresh ? kWindowMax : 0)) {}
 
 Connection::~Connection() {
   release_memory();
@@ -105,8 +105,7 @@ void Connection::send(const Flow& flow) {
 }
 
 bool Connection::can_post(uint64_t bytes_max) const {
-  constexpr uint32_t kRequestsMax = Device::kRequestsMax - 1;  // the last is for show_gap()
-  return !unposted_.empty() && !has_failed_ && requests_ < kRequestsMax &&
+  return !unposted_.empty() && !has_failed_ && requests_ < Device::kRequestsMax &&
          bytes_posted_ - bytes_gone_ + messages_.bytes <= bytes_max;
 }
 
@@ -141,16 +140,6 @@ void Connection::post_write() {
   must_succeed(ibv_post_send(pair_, &write, &refused), "ibv_post_send");
   ++requests_;
   if (message.is_last) unposted_.pop_front();
-}
-
-void Connection::show_gap() {
-  if (!unacknowledged_.empty() && !has_failed_) post_empty(IBV_WR_RDMA_WRITE);
-}
-
-void Connection::post_empty(ibv_wr_opcode opcode) {
-  ibv_send_wr write{.opcode = opcode, .imm_data = kNudge};
-  ibv_send_wr* refused = nullptr;
-  must_succeed(ibv_post_send(pair_, &write, &refused), "ibv_post_send");
 }
 
 // Small messages can come faster than their receives are replaced.

@@ -42,16 +42,10 @@ struct Messages {
 // A short reply must not wait behind a long one.
 inline bool has_own_connection(const Flow& flow) { return !flow.waits || flow.is_reply; }
 
-inline constexpr uint32_t kNudge = UINT32_MAX;  // an immediate that names no flow
-inline bool is_nudge(const ibv_wc& completion) {
-  return completion.status == IBV_WC_SUCCESS && completion.opcode == IBV_WC_RECV_RDMA_WITH_IMM &&
-         completion.imm_data == kNudge;
-}
-
 class Connection {
  public:
   Connection(Device& device, Messages& messages, const PairEnds& ends, const PairOptions& options,
-             uint32_t group, bool sends);
+             uint32_t group);
   Connection(const Connection&) = delete;
   ~Connection();
 
@@ -65,11 +59,6 @@ class Connection {
   // Of a receiver that has one flow: its id, and whether the sender is known to have finished with it.
   std::optional<uint32_t> only_flow() const { return only_flow_; }
   bool has_sender_left = false;
-
-  // A receiver that was made after its flow's start has missed packets, of which its NIC knows nothing. So it
-  // nudges the sender, whose empty write then shows the gap.
-  void nudge() { post_empty(IBV_WR_RDMA_WRITE_WITH_IMM); }
-  void show_gap();
 
   // After completions. One call for each would take longer than a short message does.
   void replace_receives();
@@ -113,7 +102,6 @@ class Connection {
   void need_memory(uint64_t bytes);
   bool can_post(uint64_t bytes_max) const;
   void post_write();
-  void post_empty(ibv_wr_opcode opcode);
   void post_window();
   std::optional<Flow> on_acknowledged();
   bool on_received(const Flow& flow);

@@ -139,11 +139,9 @@ void Device::take_event() {
 std::span<ibv_wc> Device::poll(std::span<ibv_wc> room) {
   const std::span<ibv_wc> found =
       room.first(must(ibv_poll_cq(completions_, static_cast<int>(room.size()), room.data()), "ibv_poll_cq"));
-  // With fresh bytes most are pairs' own, and the shared ones are too few to need counting.
   if (receives_posted_ != 0)
-    receives_posted_ -= std::min<uint32_t>(
-        receives_posted_,
-        std::ranges::count_if(found, [](const ibv_wc& one) { return one.opcode & IBV_WC_RECV; }));
+    receives_posted_ -=
+        std::ranges::count_if(found, [](const ibv_wc& one) { return one.opcode & IBV_WC_RECV; });
   return found;
 }
 

@@ -35,8 +35,6 @@ constexpr Nanos kAhead = 200'000;
 // is ready for further flows, however far off they are: for as many as fit in so much memory.
 constexpr uint64_t kReadyBytesMax = 32 << 20, kReceiverBytesMin = 8 << 10;
 
-constexpr uint32_t kNudgesAtOnce = 256;  // further ones are sent again
-
 // The list leaves it out if hosts have one NIC, whose addresses count up.
 uint32_t source_address(const Flow& flow) {
   if (flow.src_address != 0) return flow.src_address;
@@ -62,7 +60,7 @@ class RdmaPlayer {
     epoll_event event{EPOLLIN, {.ptr = nullptr}};
     if (const int starts = player_.starts_descriptor(); starts >= 0)
       must(epoll_ctl(epoll_, EPOLL_CTL_ADD, starts, &event), "epoll_ctl");
-    while (expect_next(false)) continue;
+    while (expect_next()) continue;
     prepare(player_.list().first_start(), 0);  // start-up is free until the clock is read
   }
 
@@ -124,12 +122,11 @@ class RdmaPlayer {
     if (devices_.at(nic)) return;
     Device& device = *(devices_[nic] = std::make_unique<Device>(nic, !polls_));
     in_use_.push_back(&device);
-    device.owe_receives(kNudgesAtOnce);
     epoll_event event{EPOLLIN, {.ptr = &device}};
     if (!polls_) must(epoll_ctl(epoll_, EPOLL_CTL_ADD, device.event_fd(), &event), "epoll_ctl");
   }
 
-  Connection& connection_for(const Flow& flow, bool sends, bool may_nudge = false) {
+  Connection& connection_for(const Flow& flow, bool sends) {
     const End end = end_of(flow, sends);
     const PairEnds ends{number_of(end), number_of(end_of(flow, !sends)),
                         sends ? flow.dst_address : source_address(flow)};
@@ -143,10 +140,8 @@ class RdmaPlayer {
     const uint32_t group = group_of(flow);
     if (!messages_.are_fresh && keys_.emplace(device.nic, group).second)
       device.register_memory(messages_.untouched, Messages::untouched_key(group));
-    PairOptions options = options_;
-    if (may_nudge) options.timeout = 0;  // it is never repeated, and so cannot fail
     Connection& connection =
-        connections_.try_emplace(end, device, messages_, ends, options, group, sends).first->second;
+        connections_.try_emplace(end, device, messages_, ends, options_, group).first->second;
     if (connection.peer_address() != ends.peer_address)
       die("flow %u needs the queue pair of another peer; so many hosts allow fewer entries with `classes`",
           flow.id);
@@ -182,8 +177,7 @@ class RdmaPlayer {
 
   // Makes the connections that are needed soon after `time`. Returns whether it has posted receives.
   bool prepare(Nanos time, Nanos now) {
-    const bool is_behind = foreseen_ && foreseen_->start < now;
-    while (foreseen_ && foreseen_->start - 2 * kAhead <= time) prepare_next(now, is_behind);
+    while (foreseen_ && foreseen_->start - 2 * kAhead <= time) prepare_next(now);
     bool has_posted = false;
     for (Device* device : in_use_) has_posted |= device->post_receives();
     return has_posted;
@@ -194,25 +188,21 @@ class RdmaPlayer {
   }
 
   // Returns whether there was room, and a flow.
-  bool expect_next(bool is_behind) {
+  bool expect_next() {
     if (ready_bytes_ >= kReadyBytesMax) return false;
     std::optional<Flow> flow = unexpected_.next();
     while (flow && flow->dst != host_) flow = unexpected_.next();
     if (!flow) return false;
-    const bool may_nudge = is_behind && has_own_connection(*flow);
-    Connection& connection = connection_for(*flow, false, may_nudge);
-    connection.expect(*flow);
-    if (may_nudge && flow->start < clock_now()) connection.nudge();
+    connection_for(*flow, false).expect(*flow);
     ready_bytes_ += receiver_bytes(*flow);
     return true;
   }
 
-  void prepare_next(Nanos now, bool is_behind) {
+  void prepare_next(Nanos now) {
     const Flow flow = *std::exchange(foreseen_, later_.next());
     if (flow.dst == host_) {
       ready_bytes_ -= receiver_bytes(flow);
-      if (expect_next(is_behind))
-        expect_next(is_behind);  // but no long row, for which other flows would wait
+      if (expect_next()) expect_next();  // but no long row, for which other flows would wait
     }
     if (flow.src == host_) connection_for(flow, true);
     dismiss_receivers(now);
@@ -245,11 +235,6 @@ class RdmaPlayer {
     if (!flow.is_inside() || !sends) player_.finish(flow, now);
   }
 
-  void answer_nudge(Device& device, End end) {
-    device.owe_receives(1);
-    if (const auto sender = connections_.find(end); sender != connections_.end()) sender->second.show_gap();
-  }
-
   // Returns whether there were any.
   bool take_completions(Device& device) {
     std::array<ibv_wc, 256> room;
@@ -261,10 +246,6 @@ class RdmaPlayer {
       const Nanos now = clock_now();
       for (const ibv_wc& completion : completions) {
         const End end = device.nic << 24 | completion.qp_num;
-        if (is_nudge(completion)) {
-          answer_nudge(device, end);
-          continue;
-        }
         Connection& connection = connections_.at(end);
         const std::optional<Flow> done = connection.complete(completion, player_);
         if (connection.has_doubt()) doubted.push_back(end);

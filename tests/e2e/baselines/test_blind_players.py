@@ -79,13 +79,12 @@ def test_tcps_connections_for_a_later_incast_hold_up_no_flow(lab):
     assert before == pytest.approx(alone, rel=0.1)
 
 
-@pytest.mark.parametrize("payload, size, count", [("reused", 1000, 5000), ("fresh", 1_000_000, 40)])
-def test_rdma_flows_beyond_a_paused_hosts_ready_ones_wait_for_no_timeout(lab, payload, size, count):
-    flows = [(1, 0, size, 1000 + 5000 * place // count) for place in range(count)]
-    output = lab.run(listing(lab, flows, "rdma", topology=fat_tree(1, 1, 2), switch=SWITCHES["dcqcn"],
-                             host={"rdma": {}}, traffic={"file": "flows.csv", "payload": payload},
-                             faults=[{"host": 0, "pause": True, "at": "500us", "until": "7ms"}]))
-    assert max(map(int, times(output))) < 10_000_000
+def test_rdma_players_that_lag_lose_nothing_on_a_lossless_fabric(lab):
+    output = lab.run(experiment(
+        program("all", "rdma", "{index}", "{flows}"), topology=fat_tree(1, 2, 2), switch=SWITCHES["dcqcn"],
+        host={"rdma": {}, "cpu": "counted"},
+        traffic={"sizes": "20kB", "load": 0.9, "duration": "4ms", "payload": "fresh"}))
+    assert all(times(output)) and output.summary["packets"]["dropped"] == 0
 
 
 @pytest.mark.parametrize("payload, size", [("fresh", "20kB"), ("fresh", "1MB"), ("reused", "2kB")])
