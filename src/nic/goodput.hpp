@@ -107,7 +107,7 @@ class GoodputMeter {
 
   // The process says what it has carried. See ReporterLoadSample. Returns whether it has had streams.
   bool count_reporter(int process);
-  // If not, it may have read those of this ancestor.
+  // If not, it may have read those of this process, which it has inherited.
   void count_late_streams(int process);
 
   // A player has read so many bytes for the first time.

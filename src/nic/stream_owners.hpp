@@ -37,6 +37,11 @@ class StreamOwners {
   // Since it last asked.
   Bytes take_bytes_of(int process) { return std::exchange(owner(process).bytes, {}); }
 
+  void for_each_process(const auto& visit) const {
+    visit(first_.process);
+    for (const Owner& other : others_) visit(other.process);
+  }
+
  private:
   struct Owner {
     int process = 0;

@@ -43,6 +43,15 @@ void count_new_row(const NewBytesRing::Row& row) {
                                row.bytes);
 }
 
+// Nothing tells any more whose ancestor one was that has ended.
+bool may_be_ancestor(int pid) {
+  const Process* const process = find_process(pid);
+  if (process == nullptr || process->state == Process::State::kZombie) return true;
+  const Process* above = this_process().parent;
+  while (above != nullptr && above != process) above = above->parent;
+  return above != nullptr;
+}
+
 void leave_mark(JournalRecord::Kind change, std::string_view name, std::string_view data) {
   link::journal(change, (Text() << name << this_process().program).view(), 0, data);
 }
@@ -58,8 +67,9 @@ void mark_writer(const Node& file, std::string_view bytes) {
   if (file.parent != file_system().working_folder) return;
   const bool reports_load = link::port().config.has_traffic && file.name == kCarriedFile;
   if (reports_load && !goodput_meter().count_reporter(this_process().pid)) {
-    for (const Process* above = this_process().parent; above; above = above->parent)
-      goodput_meter().count_late_streams(above->pid);
+    goodput_meter().streams().for_each_process([](int pid) {
+      if (may_be_ancestor(pid)) goodput_meter().count_late_streams(pid);
+    });
   }
   if (all_programs().size() < 2) return;
   if (reports_load) leave_mark(JournalRecord::Kind::kAppend, kCarriedByFile, bytes);

@@ -172,7 +172,7 @@ def test_a_batch_that_is_read_across_the_periods_end_is_late(lab):
 
 @pytest.mark.parametrize("stack", ["model", "linux"])
 @pytest.mark.parametrize("is_late", [False, True])
-@pytest.mark.parametrize("kind", ["tcp", "child", "headers"])
+@pytest.mark.parametrize("kind", ["tcp", "child", "orphan", "headers"])
 def test_an_own_player_that_reads_late_gives_no_load(lab, stack, is_late, kind):
     receive = f"""
         import os, socket, time
@@ -184,6 +184,8 @@ def test_an_own_player_that_reads_late_gives_no_load(lab, stack, is_late, kind):
             server = socket.create_server(("", 9))
             if "{kind}" == "child" and os.fork():
                 time.sleep(1)
+            if "{kind}" == "orphan" and os.fork():
+                os._exit(0)
             peer = server.accept()[0]
             read = lambda: len(peer.recv(1 << 16))
         time.sleep({0.02 * is_late})
