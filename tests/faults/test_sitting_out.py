@@ -15,6 +15,7 @@ SLOW = "--set", "dilation=3000"
 def start_with_a_bench(stage, *options):
     """Two pods need two of the four machines. Returns the names of those that play, and of the others."""
     stage.wrapper = OWN_NAME
+    stage.env["SLOWLIGHT_TEST_WITHOUT"] = "remedies"  # or a crowd may make the two trade places
     stage.run(4, *TWO_PODS, *SLOW, *options)
     stage.reach(0.3)
     rows = csv.DictReader((stage.output / "partitions.csv").read_text().splitlines())

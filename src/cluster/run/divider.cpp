@@ -6,6 +6,7 @@
 
 #include "base/median.hpp"
 #include "base/seconds.hpp"
+#include "supervisor/process/machine.hpp"
 #include "sync/window/schedule.hpp"
 
 namespace slowlight {
@@ -212,7 +213,7 @@ std::optional<placement::Placement> Divider::checked(std::optional<placement::Pl
 placement::Remedy Divider::review(VirtualTime start, VirtualTime end, std::span<const EpochCosts> all,
                                   const Prospects& prospects) {
   if (draws_) return {drawn_shares()};
-  if (end == start) return {};
+  if (end == start || !supervisor::may_use("remedies")) return {};
   const std::vector<EpochCosts> costs = placement::costs_of(placement_.team(), all);
   note_rounds(end - start, costs);
   for (size_t id = 0; id < machines_.size(); ++id) {

@@ -63,7 +63,8 @@ bool gives_huge_pages_unasked();
 bool has_protection_keys();
 
 // False if a test has named the feature in SLOWLIGHT_TEST_WITHOUT, to try the path that other machines or
-// programs take: dispatch, keys, landlock, pagemap_scan, streaming, wide_registers, skipping or list_files.
+// programs take: dispatch, keys, landlock, pagemap_scan, streaming, wide_registers, skipping, list_files or
+// remedies.
 bool may_use(std::string_view feature);
 
 // Throws Error: "cannot ACTION: REASON", with the limits that may be behind this errno.
