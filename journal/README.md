@@ -2,7 +2,7 @@
 
 Each note records one decision: the problem, the options that were tried, and their numbers. A note is true of the commit that it names,
 and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md) sets every target beside its result.
-[`bugs/`](bugs/) has a note for each bug; the names of those that are not fixed begin with `open-`.
+[`bugs/`](bugs/) has a note for each bug, fixed or not.
 
 ## Time and synchronization
 
@@ -211,6 +211,7 @@ and [the manual](../README.md#the-manual) of today's code. [Targets](targets.md)
 - [Speed, as timed with models 7 to 16](speed-of-earlier-models.md)
 - [Other figures of earlier models](figures-of-earlier-models.md)
 - [Fidelity, as measured with earlier models](fidelity-of-earlier-models.md), and [with model 17](fidelity-of-model-17.md)
+- [The last checks of model 17](last-checks.md)
 - [How 0.1.0 scaled, run by run](scaling-of-0.1.0.md)
 
 ## The code
