@@ -1,5 +1,7 @@
 #include "experiment/longer_paths.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <functional>
 #include <queue>
@@ -13,6 +15,7 @@ bool has_groups_of(const Topology& topology, uint32_t size) {
   for (uint32_t group = 0; group < groups; ++group) {
     std::set<uint32_t> reached{group};
     for (uint32_t rack = group * size; rack < (group + 1) * size; ++rack) {
+      if (topology.name(topology.tor(rack)) != fmt::format("sw{}.{}", group, rack % size)) return false;
       std::set<uint32_t> members{rack};
       for (const LinkId id : topology.links_of(topology.tor(rack))) {
         if (topology.link(id).to < topology.hosts()) continue;

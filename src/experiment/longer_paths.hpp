@@ -8,8 +8,9 @@
 
 namespace slowlight {
 
-// However it was written: all switches have hosts, and they form equal groups of consecutive racks. Any two
-// switches of a group are linked, and so are any two groups.
+// All switches have hosts, and are named for their places in equal groups, as `topology.dragonfly` names
+// them. Any two switches of a group are linked, and so are any two groups. The links alone cannot tell: a
+// mesh and some rings have such groups too.
 bool is_dragonfly(const Topology& topology);
 
 // Its surveys last as long as it does, and the arguments longer.

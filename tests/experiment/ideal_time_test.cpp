@@ -51,6 +51,26 @@ TEST_F(IdealTime, a_dragonfly_s_longer_paths_count) {
   EXPECT_EQ(one_way(thin, 1, 1001 * 972), 2 * (2us + 1038ns) + (2us + 10us) / 2 + 1000 * 1038ns);
 }
 
+// Each of these has a dragonfly's links. From h0 to h1, one link has half the NICs' rate.
+TEST_F(IdealTime, a_graph_is_a_dragonfly_only_if_its_switches_are_named_as_one) {
+  const auto ideal = [this](const std::string& graph) {
+    const std::string rest = "}, mtu: 1000, latency: 2us, rate: 8Gbps}";
+    return one_way(load_with({"topology={graph: {" + graph + rest}), 1, 1000 * 972);
+  };
+  const Duration direct = 6us + 2 * 1038ns + 1000 * 2076ns;
+  const std::string thin = "links: [[0, a], [1, b], [2, c], {between: [a, b], rate: 4Gbps}, [b, c], ";
+  EXPECT_EQ(ideal("hosts: 3, switches: [a, b, c], " + thin + "[c, a]]"), direct);
+  const std::string four = "hosts: 4, switches: [a, b, c, d], " + thin + "[3, d], [c, d], [d, a]";
+  EXPECT_EQ(ideal(four + "]"), direct);
+  EXPECT_EQ(ideal(four + ", [a, c], [b, d]]"), direct);
+  EXPECT_EQ(ideal("hosts: 6, switches: [a, b, c, d, e, f], " + thin +
+                  "[3, d], [4, e], [5, f], [c, d], [d, e], [e, f], [f, a]]"),
+            direct);
+  EXPECT_LT(ideal("hosts: 3, switches: [sw0.0, sw1.0, sw2.0], links: [[0, sw0.0], [1, sw1.0], [2, sw2.0], "
+                  "{between: [sw0.0, sw1.0], rate: 4Gbps}, [sw1.0, sw2.0], [sw2.0, sw0.0]]"),
+            direct * 6 / 10);
+}
+
 TEST_F(IdealTime, a_chain_adds_up_and_the_sender_waits_for_a_reply) {
   const Experiment ring = slow({"traffic={ring_all_reduce: {hosts: 0-1, size: 200B}, completion: sender}"});
   const Duration step = 2 * (2us + 166ns), reply = 2 * (2us + 84ns);
