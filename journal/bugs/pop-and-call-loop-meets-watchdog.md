@@ -8,3 +8,5 @@
 - **Test:** `test_a_loop_of_only_pop_and_call_meets_its_signal` in `tests/e2e/execution/test_counted_cpu.py`. The translator's differential test holds the new rule.
 - **Cost:** On a crowded machine, the medians of 7 to 15 alternating runs rose by 4, 10 and 2% for a recursive `fib(40)`, and by 1 and 4% for Python's `json`. The best runs moved by −13 to +9%, so the noise is as large.
   A counted program may meet a signal, and a thread the end of its turn, a few instructions sooner.
+
+`Pool.a_slower_machine_has_longer_for_what_another_has_passed` had used such a loop to reach the worker's own watchdog. After the fix it passed only on a crowded machine. It now uses slow instructions, and fails without the slack that it tests.

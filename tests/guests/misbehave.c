@@ -22,8 +22,10 @@ __attribute__((noipa)) static void crash(void) {
   puts("survived");
 }
 
-// No budget ends at a direct call, so only the worker's watchdog sees this.
-static void spin_uncounted(void) { asm volatile("push %rax; 1: pop %rax; call 1b"); }
+// Its instructions are so slow that the worker's own watchdog comes before their count's.
+static void spin_slowly(void) {
+  for (;;) asm volatile("clflush (%rsp); mfence; orb $0, (%rsp)");
+}
 
 __attribute__((noipa)) static void spin(void) {
   for (;;) __asm__ volatile("");
@@ -170,7 +172,7 @@ int main(int words, char** word) {
   } kActs[] = {{"crash", crash},
                {"abort", abort},
                {"spin", spin},
-               {"spin_uncounted", spin_uncounted},
+               {"spin_slowly", spin_slowly},
                {"babble", babble},
                {"doze", doze},
                {"scribble", scribble},

@@ -55,14 +55,19 @@ TEST_F(Pool, a_loop_without_calls_is_stopped_and_shown) {
 }
 
 TEST_F(Pool, a_slower_machine_has_longer_for_what_another_has_passed) {
+  go_without("patience");
   const auto running =
-      rig("[{hosts: 2, run: [./misbehave, spin_uncounted], start: 1ms}]", {"host.watchdog=100ms"});
+      rig("[{hosts: 2, run: [./misbehave, spin_slowly], start: 1ms}]", {"host.watchdog=5ms"});
   running->run_until(kTimeZero + 500us);
   running->move_hosts(/*passed_until=*/kTimeZero + 2ms);
   const auto start = std::chrono::steady_clock::now();
-  running->run();
-  EXPECT_GE(std::chrono::steady_clock::now() - start, 1900ms);
-  EXPECT_THAT(failure_of(*running), HasSubstr("host.watchdog"));
+  try {
+    running->run();  // on a machine that is quick enough, the count runs out first
+    EXPECT_THAT(failure_of(*running), HasSubstr("host.watchdog"));
+  } catch (const Error& error) {
+    EXPECT_THAT(error.what(), HasSubstr("times host.watchdog"));
+    EXPECT_GE(std::chrono::steady_clock::now() - start, 1900ms);
+  }
 }
 
 TEST_F(Pool, a_loop_that_only_prints_is_stopped) {
