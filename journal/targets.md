@@ -32,17 +32,19 @@ Digests follow the player's binary: that of 03d19ffa gives others than be98bc9b'
 
 ## Counts
 
-With model 17, 30 bugs are open, of which 11 answer wrongly. Six more lines in the README have no script.
+With model 17, **28 bugs are open: 11 answer wrongly,** six crash or hang, and 11 break another promise. Each has a script, a line in the README and a page in `bugs/`.
 
 | Bugs | Fixed | Open |
 |---|---|---|
-| The 41 of model 16 | 26, and one that no longer showed | 14, five of them in part |
-| 17 finds of three independent tests of model 16, eight of them caused by earlier fixes | 16, one in part | 1, and a remainder |
-| 22 finds of four independent tests of the new fixes, **12 of them caused by those** | 18, two in part | 4, and a remainder |
-| Remainders that had no script | Most | 6, now with scripts |
-| From the [weakened promises](weakened-promises.md) and the loose ends | | 3 |
+| The 30 of 43231de0 | 9 | 21, and a remainder |
+| Its six known issues without a script | 6 | |
+| 13 finds of three independent tests of it, at least three of them caused by earlier fixes | 12 | 1, and a remainder |
+| From repeated fault tests, the manual's figures, loose ends and leads | 13 | 1 |
+| 9 finds of three independent tests of the new fixes, **three of them caused by those** | 7, one by undoing a fix | 2, and a remainder |
 
-So the wrong answers rose from 4 to 11, of which four were remainders before. `late-tcp-reader-beside-another-program` is a regression: be98bc9b gave no figure there.
+So **the latest independent tests still found new bugs.** The check of a record against the promises [found none](last-checks.md).
+
+Between model 16 and 43231de0, 26 of 41 were fixed. Seven independent tests found 39 more, 20 of them caused by fixes, and 34 of those were fixed.
 
 Model 16 had 41 open, of which 4 answered wrongly. Of the 61 of model 15, 21 were fixed, and `nscc-collapses-in-a-wide-trimmed-incast` was closed as the protocol's own.
 Three independent tests by models found 13 bugs in those fixes and the speed work, **nine of them regressions.** All 13 are fixed, as is a deadlock that the simulation found at its seed 275.
@@ -69,23 +71,39 @@ On cec4cace, 266 of the 270 scripts were run, and all gave what the README says 
 | `sprayed-transport-repeats-unlost-packets` | Four rules were measured. The only one with no needless repeats makes an incast 13 times as slow. Trains of probes still repeat on 8 paths, and make repairs under heavy loss 100 times slower. |
 | `stamps-around-work-fail-the-run`, `rdtsc-rate-is-wrong-across-free-work` | [An argument](timing-ones-own-work.md#why-no-rule-covers-every-order) says that no rule exists while computation is free. |
 | `moved-project-on-the-path` | Its fix made an environment in the project compile its modules again, and a script miss its folder. It was undone. |
-| `pop-and-call-loop-meets-watchdog` | A fix passed, but cost 6 to 11% on code with many calls, in noisy runs. It was not kept. |
 | `sctp-pays-start-up-at-time-zero` | The attempt failed, since usrsctp starts a thread. |
+| `module-that-stamps-its-work-gets-it-free` | Paying every 16 reads holds the kernel: another core's `recv` took 703 µs for 0.6. |
+| `sequence-on-a-shared-core-stores-early` | Giving the sequence the whole core starved the thread that shares it. |
+| `long-pause-outlasts-ready-connections`, `hpcc-still-waits-after-a-long-pause`, `waiting-flow-gets-no-nudge` | A late `rdma` receiver's nudge mended them, but dropped packets in runs without a pause, and was undone. A longer lead of `tcp`'s connections moved such runs too. |
+| `detours-beat-a-graphs-ideal` | Counting longer paths wherever the links form a dragonfly gave a triangle slowdowns of 9.9. |
+| `stop-outlasts-slurms-notice`, `fixed-address-meets-host-state`, `endless-loop-takes-hours`, `qdisc-set-by-tc-meets-raised-buffer`, `static-verbs-refusals-are-unnamed` | Each attempt broke something else, or missed a case. The first is the likeliest to succeed. |
 
-**These wrong answers have had no attempt that was built:** `module-that-stamps-its-work-gets-it-free`, `sequence-on-a-shared-core-stores-early`, `stored-listing-of-a-release-keeps-its-gap`, `long-pause-outlasts-ready-connections`,
-`running-backup-draws-earlier-series`, and the three of late readers.
+**Two wrong answers have had no built attempt at what remains of them:** `flipped-length-is-committed`, whose page argues that no check at a link's ends can do, and `late-ring-readers-load-is-off`.
+Nor have `stuck-standby-outlasts-a-lost-folder` and `tied-calcs-go-by-rows`.
+
+## Remainders of fixed bugs
+
+These have no script. Their bugs' pages have the details.
+
+- A pack of an earlier build does not name its stand-ins, so with other settings its runs can still read one as an empty file.
+- An earlier release's folder that is run again with unchanged settings keeps the gaps of its listings, as that release had them.
+- `verify` passes some forged values of `after` in `job_flows.csv`. A player that first sends flows inside a Linux host by verbs, and later tiny ones by sockets, is not refused.
+- A recovery that begins within a heartbeat of a takeover counts as one with it. A standby that is killed just as it takes over needs `resume` by hand.
+- A connected UDP socket that is bound to no address keeps its datagrams on the model's stack, and loses them to a later `SO_REUSEPORT` group on Linux 6.12.
 
 ## What the fixes cost
 
-Model 17 (df3b2e16) against model 16 (5fd62fc9) on 32 cores, alternating: `bench/run.py reference-10ms training-25ms --seed 91017`. Cores were stolen in the first round. The digests are equal.
+Model 17 (23561a0c) against be98bc9b on 32 cores, alternating, with each build's own guests: `bench/run.py reference-10ms training-25ms --seed 41017`. Cores were stolen in the runs with a star.
 
-| Case | Model 16, s | Model 17, s |
+| Case | be98bc9b, s | Model 17, s |
 |---|---|---|
-| `reference-10ms` | 9.8, 8.5, 10.2 | 16.9, 10.2, 10.2 |
-| `training-25ms` | 29.8, 13.4, 15.0 | 29.6, 15.0, 15.1 |
+| `reference-10ms` | 14.0\*, 10.1, 10.7 | 11.3\*, 13.8\*, 9.7 |
+| `training-25ms` | 25.6\*, 14.4, 14.3 | 20.3\*, 16.7\*, 13.9 |
 
-That is level in the last round, and 12 to 20% slower in the second, where model 16 was quicker than in its own last. The CPU's warning (79931fe9) came later, and was not timed.
+The calm runs are level, but model 17 had only one. The medians' ratio is 1.22, inside be98bc9b's range. SECOND_BENCH
 
+- **`verify` of the training cut takes 2.9 s for 1.3, and the peak of memory is 3.6 GB for 2.3,** probably since it draws a job's flows again. That was not measured on the whole step.
+- A counted CPU stops at backward calls. Code with many calls took 1 to 10% longer to emulate, within the noise.
 - `carried_load` is null in most short runs of UDP players on a counted CPU: 11 of 13.
 - Off ext4 and XFS with reflinks, a power cut just after the end can again turn `complete` into `running`. The manual had promised that only for ext4.
 - With `--listen`, `status` gives no `committed_ns` for ten minutes after a lost folder. After a tie a standby says `detached`, and not `aborted`.
@@ -112,52 +130,42 @@ A refused `resume` now keeps what it has mended, where it used to promise to lea
 
 ## What no independent test has tried
 
-- The mends of the 22 finds in fixes: 0b485010, 5a511813, db0619d3, 76e13747, c2a7bf2e, 7bca8428, b0d70d44, 83744da1 and df3b2e16.
-- Of model 17's fixes: legs that turn deaf, ssh, Kubernetes and Slurm, gdb on a kernel's payload, `rdma` beyond a million flows, cut goodput reports, spins on rings, and b2820808.
-- PyTorch, MPICH, the report in a browser, epochs over 4 GiB, and real cgroups' limits. 164ac509, 1723b2fa and d4ce3863 were only read.
+- The last mends: 9b381955, fb85301c, 9a4dade9, 353d6b41, 461915f5 and 18eea171, and the undoing in 8e7087f6.
+- Only read, or not reached: 0b485010, c5f1fc02, a86c6070, 1ffc310c, dcf972cc, 7585ae54, 8ffb51b5, 15886258, 19c58cee, 762583a2 and 6d91c29c.
+- Legs that turn deaf, gdb on a kernel's payload, `rdma` beyond a million flows, PyTorch, MPICH, BPF since model 16, epochs over 4 GiB, real cgroups' limits and a real Kubernetes.
 
-Many new tests were repeated 1 to 10 times, and not 20. Some were never seen to fail without their fix, though their bugs' scripts were. `tests/slurm` was not run.
-
-The latest check of a record, on model 16, covered B1 to B6, T1 to T3, T6, T22, F1 to F3, F5, F9, F10, F12, F13, F23, F25 to F27, F30, F33, F37, Y5, Y8, Y11, R2 to R5, R21 and R22, in 78 runs with faults.
+Some new tests were repeated fewer than 20 times, and about ten were never seen to fail without their fix.
 
 ## Tests that are less strict than they were
 
-[Most are restored](strict-tests.md), and the fault tests run in the default mode again, with joined epochs. `stopped_player` is still loose, and cuts between given workers still pass `--no-rebalance`.
-The four tests that that page calls replaced have had no second reader, nor have the edits to the tests of listings, of Linux at 800 Gb/s, of perftest's huge pages and of the bus.
-`test_standby_damage.py` flips a bit where it truncated. At a load of 150, two takeovers took 8.2 and 8.5 s where their tests allow 8, of which over 2 s were the replay. They take 6.0 s at a load of 40, as with model 16.
+[Most are restored](strict-tests.md), and that page lists the edits that loosened others. `stopped_player` is still loose, and `test_standby_damage.py` flips a bit where it truncated.
+The edits to the tests of listings, of Linux at 800 Gb/s, of perftest's huge pages and of the bus have had no second reader.
+Paced tests assume that they strike before the run ends. At a load of 150, two takeovers took 8.2 and 8.5 s where their tests allow 8.
 
-## Tests that fail now and then
+## The earlier bugs' scripts
 
-Both failed once in a run of CI on 6f8bda40, at a load of about 100. Neither was changed.
-
-- **`test_a_slow_worker_gives_way_to_a_spare` shows a bug of the `Decider`.** In CI the sound worker was replaced, twice. Of 20 copies on 24 cores, two named no worker in 150 s.
-  There the hosts had left the stopped worker, which still held up every round, and both workers' `robbed` was high: 0.93 and 1.37. The `Decider` is that of model 16.
-- **`test_joined_epochs_are_verified_and_mended_from_the_workers`** had the right results, but another line in `events.log` than it expects. The log was lost, and 14 copies on 8 cores passed.
-
-On 6f8bda40, all 499 scripts of earlier bugs were right, and 189 of be98bc9b's 198. Four of the nine are open. One needs HomaModule, and one was right when it was run again.
-`second-power-cut-ends-sitting-out` waits for a restore that an idle worker's loss no longer needs. `on-failure-abort-goes-on` at times kills an idle worker's unused zygote, and no guest. The last is [explained](bugs/old-linux-run-without-epochs-is-failed.md).
+SCRIPTS
 
 ## What the targets still lack
 
 - **Storage.** Each disk call is failed in turn by a harness of its own, on the real code, and not in the cluster's simulation.
 - **Machines.** The recall of resting workers has no test in CI. The test of 4 GiB only checks that the limit is gone. [Four unexplained failures](loose-ends-of-machines.md) did not recur.
 - **Hosts.** The check that nothing reads the clock while a thread owes has no test of its own. The guesses about `rdtsc` stay.
-- **The manual.** Fidelity's figures were measured again only for HomaModule, before Linux's queue limits changed, and for a few cells of the grid. Whether UGAL's direct way can beat the ideal was not examined.
-- **Loose ends of be98bc9b** that nobody has reproduced: a flipped bit in a checkpoint, a forged `job_flows.csv`, a deadlock that is reported late, escape codes that reach the terminal, and most of the small leads.
-- **The last checks** are still to be made: a record against every promise, faults on 16 separate machines, a fresh clone as another user than root, and the `.deb`.
+- **The manual.** Fidelity was [measured again](fidelity-of-model-17.md), but for the counted CPU, LogGOPSim and ConWeave. The times of whole runs and of many machines are [of earlier models](speed-of-earlier-models.md).
+- **Loose ends of be98bc9b.** A flipped bit that crashes a worker was not reproduced, and several small leads were not tried. A stalled collective's median slowdown is still near 1, though its tail and its job are infinite.
+- **Promises.** [The last check of a record](last-checks.md) covered 297 of 439.
 
 ## Noticed and left alone
 
 [Those of be98bc9b](targets-of-model-14.md#noticed-and-left-alone) stand, but for what the pages in `bugs/` have fixed. Remainders that answer wrongly are in the README. These are unconfirmed or small:
 
 - **Storage.** Backups that mix two histories of one run across joined files are untried. A drained worker may exit with 1 for a damaged segment of an old branch. A quota that `fstatvfs` does not show is noticed only when a join fails.
-  On XFS the last summary and its stand-in have one size, so rsync might keep `running`. By the code, project files with equal dates on another disk are not hashed.
-- **Machines.** Spreading by process ids ignores a worker's own threads. Any `EAGAIN` that ends the program passes for a lack of threads. Full disks on three idle workers cost six recoveries. `status` lists a vacant partition. A worker that is given notice while `resume` waits stays until `--join-timeout`. Checkpoints come at most every second epoch.
+  A `resume` that still waited for workers, with a standby calling, once stood for 20 s after SIGTERM.
+- **Machines.** Spreading by process ids ignores a worker's own threads. Full disks on three idle workers cost six recoveries. A worker that is given notice while `resume` waits stays until `--join-timeout`. Checkpoints come at most every second epoch.
   Two tests of many machines stood for over five minutes at a load of 150, unexplained.
   A worker that returns waits for a due checkpoint, and a vacant partition is not filled while another sits out. A second loss in new work still spreads the hosts over robbed machines too.
-  On two crowded cores a sound member was twice replaced as slow. `test_many_separate_machines_are_levelled…` failed once under overload, and its log was lost.
+  At a load of 200, 3 of 20 runs replaced a sound worker that had really been slow for seconds. `test_many_separate_machines_are_levelled…` failed once under overload, and its log was lost.
 - **Hosts.** `mpi` fails if a host dies before it has greeted the first. A spin on a packet ring without `pause` meets the watchdog on the free CPU. On 131,648 hosts with nine active, `transport` and `tcp` finished no flow in 40 s, once.
-- **Stacks.** Two cells of `bench/baseline_grid.py homa` now drop packets, at no cost in time.
-  [HomaModule from a fast host to a slow one](homa-on-unequal-links.md) overflows a port. If `tc` drops a packet whose copy is read, whole datagrams are logged as discarded, but fragments are not.
-- **Results.** `plan` seems to leave out a costly start-up. One `ndp` incast of 32 is 13% slower than with model 16, and all are quicker than with 15.
+- **Stacks.** [HomaModule from a fast host to a slow one](homa-on-unequal-links.md) overflows a port. If `tc` drops a packet whose copy is read, whole datagrams are logged as discarded, but fragments are not.
+- **Results.** One `ndp` incast of 32 is 13% slower than with model 16, and all are quicker than with 15.
   `verify` holds a packet to a range, and not to one time, where a drawn `rate` fault may change under it. It skips the links' stored sums if any segment is of an earlier format, or closed to its user.
