@@ -17,7 +17,8 @@ The standby finished both. Both verify, and `tests/faults/check.py results` hold
 ## A record against the promises
 
 A model that did not write the code wrote its own checker. On 43231de0 it made about 490 runs with 3,400 faults, among them 104 takeovers, 1,266 shifts and 35 faults at machines that sat out. 19 runs had over 500 epochs, and 19 were too slow to finish.
-It found nothing. RECORD_AGAIN
+It found nothing.
+On 39a7c781 it made 133 more runs on several workers, with 1,003 faults, and checked 295 ids. It raised one alarm, which was its own: it had killed the coordinator that a new standby was to follow, and that standby gave up with `detached`, as the manual says.
 
 It covered up to 297 of the 439 promises that a model had listed from the brief and the manual of be98bc9b, most by one clause only:
 
@@ -35,4 +36,6 @@ It was not shown to catch any known bug. Its check of freezes passes on be98bc9b
 
 ## Installing
 
-INSTALLING
+- From a fresh clone, as the user `nobody`, `make run` and `make test` passed on 0d969a67. On 18eea171 the first passed, and the second showed [a test that had rested on a bug](bugs/pop-and-call-loop-meets-watchdog.md), which was then replaced.
+- The `.deb` of 18eea171 was installed where the source and the build could not be seen. As `nobody`, it ran 2 ms of web search on the 4,096 hosts, verified them and wrote the report.
+- The three tests under a real Slurm passed on 0d969a67.

@@ -49,7 +49,7 @@ That reading missed five more, which then failed by chance. In each the run had 
 | `test_losing_those_that_sit_out…` | That the first epoch's team lasts | The tests that strike the bench keep the team fixed. |
 | `test_joined_epochs_are_verified…` | That all epochs are mended in one step | The steps add up to the same bounds. |
 
-The second, third and fourth had no second reader. A reader found these edits less strict than what they replaced:
+A second reader found these edits less strict than what they replaced:
 
 - About 25 tests and helpers in `tests/e2e/recovery` and `tests/e2e/cluster` that strike a certain worker pass `--no-rebalance`. So only `tests/faults` has those faults in the default mode.
 - `test_a_number_is_obeyed` excuses a worker that is left out as slow.

@@ -100,9 +100,10 @@ Model 17 (23561a0c) against be98bc9b on 32 cores, alternating, with each build's
 | `reference-10ms` | 14.0\*, 10.1, 10.7 | 11.3\*, 13.8\*, 9.7 |
 | `training-25ms` | 25.6\*, 14.4, 14.3 | 20.3\*, 16.7\*, 13.9 |
 
-The calm runs are level, but model 17 had only one. The medians' ratio is 1.22, inside be98bc9b's range. SECOND_BENCH
+The calm runs are level, but model 17 had only one. The medians' ratio is 1.22, inside be98bc9b's range.
+Against model 16 (5fd62fc9), on 18eea171 with seed 42017, the digests were equal and the medians' ratio was 0.94. In the calmest round the reference took 10.5 s for 10.0, and the step 16.9 for 16.2.
 
-- **`verify` of the training cut takes 2.9 s for 1.3, and the peak of memory is 3.6 GB for 2.3,** probably since it draws a job's flows again. That was not measured on the whole step.
+- **`verify` of the training cut takes 3 s for 1.3,** probably since it draws a job's flows again. That was not measured on the whole step. The peak of memory was 3.6 GB for 2.3 on 23561a0c, and 2.3 again on 18eea171.
 - A counted CPU stops at backward calls. Code with many calls took 1 to 10% longer to emulate, within the noise.
 - `carried_load` is null in most short runs of UDP players on a counted CPU: 11 of 13.
 - Off ext4 and XFS with reflinks, a power cut just after the end can again turn `complete` into `running`. The manual had promised that only for ext4.
@@ -144,7 +145,11 @@ Paced tests assume that they strike before the run ends. At a load of 150, two t
 
 ## The earlier bugs' scripts
 
-SCRIPTS
+On 39a7c781, all 499 scripts of earlier bugs were right, and 188 of be98bc9b's 198. The only later change of the product is 18eea171, on which the scripts of ideals and graphs were right again. Of the ten others:
+
+- Four are open bugs. One needs HomaModule, and one was right once `transport-dpdk` was built.
+- `replay-keeps-a-slow-machine` missed its 27 s under load. It was right in four later runs, three of which relieved the worker in 17 to 20 s, as 43231de0 does.
+- `second-power-cut-ends-sitting-out` waits for a restore that an idle worker's loss no longer needs. `on-failure-abort-goes-on` at times kills an idle worker's unused zygote, and no guest. The last is [explained](bugs/old-linux-run-without-epochs-is-failed.md).
 
 ## What the targets still lack
 
