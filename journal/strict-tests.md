@@ -52,5 +52,7 @@ That reading missed five more, which then failed by chance. In each the run had 
 A second reader found these edits less strict than what they replaced:
 
 - About 25 tests and helpers in `tests/e2e/recovery` and `tests/e2e/cluster` that strike a certain worker pass `--no-rebalance`. So only `tests/faults` has those faults in the default mode.
+- The test of halves sets no bound on how many stay that sit out. That of the slow spare would pass if spares were never called. Those of the bench miss a wrong remedy for a silent worker that sits out.
+- `Pool.a_slower_machine_has_longer…` tests the slack of a loop that is counted, and no longer that of one which is not.
 - `test_a_number_is_obeyed` excuses a worker that is left out as slow.
 - `test_a_short_pause…` and `test_workers_freeze…` ask `status` again, so a live worker that it once calls unresponsive passes.

@@ -32,14 +32,14 @@ Digests follow the player's binary: that of 03d19ffa gives others than be98bc9b'
 
 ## Counts
 
-With model 17, **28 bugs are open: 11 answer wrongly,** six crash or hang, and 11 break another promise. Each has a script, a line in the README and a page in `bugs/`.
+With model 17, **29 bugs are open: 12 answer wrongly,** six crash or hang, and 11 break another promise. Each has a script, a line in the README and a page in `bugs/`.
 
 | Bugs | Fixed | Open |
 |---|---|---|
 | The 30 of 43231de0 | 9 | 21, and a remainder |
 | Its six known issues without a script | 6 | |
 | 13 finds of three independent tests of it, at least three of them caused by earlier fixes | 12 | 1, and a remainder |
-| From repeated fault tests, the manual's figures, loose ends and leads | 13 | 1 |
+| From repeated fault tests, the manual's figures, loose ends and leads | 13 | 1, and a remainder |
 | 9 finds of three independent tests of the new fixes, **three of them caused by those** | 7, one by undoing a fix | 2, and a remainder |
 
 So **the latest independent tests still found new bugs.** The check of a record against the promises [found none](last-checks.md).
@@ -78,7 +78,7 @@ On cec4cace, 266 of the 270 scripts were run, and all gave what the README says 
 | `detours-beat-a-graphs-ideal` | Counting longer paths wherever the links form a dragonfly gave a triangle slowdowns of 9.9. |
 | `stop-outlasts-slurms-notice`, `fixed-address-meets-host-state`, `endless-loop-takes-hours`, `qdisc-set-by-tc-meets-raised-buffer`, `static-verbs-refusals-are-unnamed` | Each attempt broke something else, or missed a case. The first is the likeliest to succeed. |
 
-**Two wrong answers have had no built attempt at what remains of them:** `flipped-length-is-committed`, whose page argues that no check at a link's ends can do, and `late-ring-readers-load-is-off`.
+**Three wrong answers have had no built attempt at what remains of them:** `flipped-length-is-committed`, whose page argues that no check at a link's ends can do, `late-ring-readers-load-is-off` and `twice-forked-reader-is-late-unnoticed`.
 Nor have `stuck-standby-outlasts-a-lost-folder` and `tied-calcs-go-by-rows`.
 
 ## Remainders of fixed bugs
