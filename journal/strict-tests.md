@@ -39,7 +39,7 @@ But that count comes from the commits, so it rises an epoch or more after the cl
 Reading found more tests that would have failed had their victim sat out, or been a spare: two waited for a restore, one for a disk's error to be noticed, and one cut off a worker that might have no partition. They now choose a victim that plays.
 With `SLOWLIGHT_TEST_SHIFTS=3`, which draws teams, 23 cases of pauses, cuts, resets and disks passed.
 
-That reading missed five more, which then failed by chance. In each the run had done right.
+That reading missed six more, which then failed by chance. In each the run had done right.
 
 | Test | What it took for granted | Now |
 |---|---|---|
@@ -47,6 +47,7 @@ That reading missed five more, which then failed by chance. In each the run had 
 | `test_many_workers_split_in_halves` | That no worker beyond the cut stays, though one that sits out may | One half is whole, and only it works. |
 | `test_a_recovery_does_not_wait_for_a_spare…` | That the slow spare answers the roll call | It must be passed over if it was called. |
 | `test_losing_those_that_sit_out…` | That the first epoch's team lasts | The tests that strike the bench keep the team fixed. |
+| `test_damage_to_a_file_that_no_table…` | That `partitions.csv` ends where `files.csv` says, though its last rows may come later | It damages the listed part. `verify` cannot vouch for the rest. |
 | `test_joined_epochs_are_verified…` | That all epochs are mended in one step | The steps add up to the same bounds. |
 
 A second reader found these edits less strict than what they replaced:

@@ -2,6 +2,7 @@
 import csv
 import io
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -121,6 +122,8 @@ def test_a_damaged_file_of_a_host(sampled, tmp_path, damage, complaint):
                                     lambda path: path.write_bytes(path.read_bytes().replace(b"1", b"2", 1))])
 def test_damage_to_a_file_that_no_table_is_checked_against(sampled, tmp_path, name, damage):
     copy = shutil.copytree(sampled.path, tmp_path / "copy")
+    listed = next(row for row in sampled.table("files.csv") if row["path"] == "partitions.csv")
+    os.truncate(copy / "partitions.csv", int(listed["bytes"]))  # its last rows may come after the list
     damage(copy / name)
     assert re.search(f"Every file is whole +BROKEN: .*{name}", slowlight("verify", copy, status=1).stdout)
     is_kept = name == "partitions.csv" and (copy / name).exists()
