@@ -39,7 +39,7 @@ But that count comes from the commits, so it rises an epoch or more after the cl
 Reading found more tests that would have failed had their victim sat out, or been a spare: two waited for a restore, one for a disk's error to be noticed, and one cut off a worker that might have no partition. They now choose a victim that plays.
 With `SLOWLIGHT_TEST_SHIFTS=3`, which draws teams, 23 cases of pauses, cuts, resets and disks passed.
 
-That reading missed six more, which then failed by chance. In each the run had done right.
+That reading missed seven more, which then failed by chance. In each the run had done right.
 
 | Test | What it took for granted | Now |
 |---|---|---|
@@ -48,6 +48,7 @@ That reading missed six more, which then failed by chance. In each the run had d
 | `test_a_recovery_does_not_wait_for_a_spare…` | That the slow spare answers the roll call | It must be passed over if it was called. |
 | `test_losing_those_that_sit_out…` | That the first epoch's team lasts | The tests that strike the bench keep the team fixed. |
 | `test_damage_to_a_file_that_no_table…` | That `partitions.csv` ends where `files.csv` says, though its last rows may come later | It damages the listed part. `verify` cannot vouch for the rest. |
+| `test_many_separate_machines_are_levelled…` | That `partitions.csv` exists at the first commit | It waits for it. |
 | `test_joined_epochs_are_verified…` | That all epochs are mended in one step | The steps add up to the same bounds. |
 
 A second reader found these edits less strict than what they replaced:

@@ -136,8 +136,10 @@ def start_endless_epoch(lab, *options):
 
 
 def team(output):
-    rows = [row for row in csv.DictReader((output.path / "partitions.csv").read_text().splitlines())
-            if row["copied_s"]]
+    log = output.path / "partitions.csv"
+    if not log.exists():  # it is begun only after the first commit
+        return set()
+    rows = [row for row in csv.DictReader(log.read_text().splitlines()) if row["copied_s"]]
     whole = [row for row in rows if int(row["epoch"]) == max(int(rows[-1]["epoch"]) - 1, 0)]
     return {int(row["partition"]) for row in whole if row["windows"] != "0"}
 
