@@ -44,7 +44,7 @@ That reading missed seven more, which then failed by chance. In each the run had
 | Test | What it took for granted | Now |
 |---|---|---|
 | `test_threads_lose_their_cores…` | That a worker's newest child is a guest | It kills a host's process, which [showed a hang](bugs/guest-killed-as-it-starts-hangs-the-run.md). |
-| `test_many_workers_split_in_halves` | That no worker beyond the cut stays, though one that sits out may | Six to eight are kept, where it was six, and those that work are of one half. A first replacement demanded a whole half, and failed: see the README's known issues. |
+| `test_many_workers_split_in_halves` | That no worker beyond the cut stays, though one that sits out may | Only one half works. If that is not whole, the test counts as an expected failure: it shows [an open bug](bugs/split-costs-a-sound-worker.md). |
 | `test_a_recovery_does_not_wait_for_a_spare…` | That the slow spare answers the roll call | It must be passed over if it was called. |
 | `test_losing_those_that_sit_out…` | That the first epoch's team lasts | The tests that strike the bench keep the team fixed. |
 | `test_damage_to_a_file_that_no_table…` | That `partitions.csv` ends where `files.csv` says, though its last rows may come later | It damages the listed part. `verify` cannot vouch for the rest. |

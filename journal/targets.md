@@ -32,14 +32,14 @@ Digests follow the player's binary: that of 03d19ffa gives others than be98bc9b'
 
 ## Counts
 
-With model 17, **29 bugs are open: 12 answer wrongly,** six crash or hang, and 11 break another promise. Each has a script, a line in the README and a page in `bugs/`.
+With model 17, **30 bugs are open: 12 answer wrongly,** six crash or hang, and 12 break another promise. Each has a script or a test, a line in the README and a page in `bugs/`.
 
 | Bugs | Fixed | Open |
 |---|---|---|
 | The 30 of 43231de0 | 9 | 21, and a remainder |
 | Its six known issues without a script | 6 | |
 | 13 finds of three independent tests of it, at least three of them caused by earlier fixes | 12 | 1, and a remainder |
-| From repeated fault tests, the manual's figures, loose ends and leads | 13 | 1, and a remainder |
+| From repeated fault tests, the manual's figures, loose ends and leads | 13 | 2, and a remainder |
 | 9 finds of three independent tests of the new fixes, **three of them caused by those** | 7, one by undoing a fix | 2, and a remainder |
 
 So **the latest independent tests still found new bugs.** The check of a record against the promises [found none](last-checks.md).
